@@ -19,7 +19,7 @@
 
 **Cost.** After over `f` clocks were more than a day ahead, the index grows until that date or the decision, even if every gateway's clock was right. Those clocks can already stop writes. A library of 0.4.0 that holds a false expiry time needs a second epoch change, or the decision and then up to two retentions.
 
-**Tests.** In `HorizonTest`, against the ledger alone: `expiresAnOrderOfFastClocksBeforeItIsForgotten`, `keepsAnOrderExpiredAfterBlockTimeFallsFalsely`, `restoresEachLoweredExpiryTimeAMinuteAfterItAlsoFromASnapshot` and `keepsTheMarksOfFalseClocksIfTheRetentionChangesOrItsConfirmationIsUndone`. The simulator's `RetentionTest` expected the horizon to pass such blocks by itself, which was the bug. It now expects that only after the decision.
+**Tests.** In `HorizonTest`, against the ledger alone: `expiresAnOrderOfFastClocksBeforeItIsForgotten`, `keepsAnOrderExpiredAfterBlockTimeFallsFalsely`, `restoresEachLoweredExpiryTimeAMinuteAfterItAlsoFromASnapshot` and `keepsTheMarksOfFalseClocksIfTheRetentionChangesOrItsConfirmationIsUndone`. The simulator's `RetentionTest` expected the horizon to pass such blocks by itself, which was the bug. It now expects that only after the decision. The client has `RecordDownloadTest.paysNoOrderThatHasExpiredInAnOmittedEpoch`.
 
 ## What remains
 

@@ -16,4 +16,4 @@
 
 - **No fix is possible** if the old library paid the order with the nil reference, or if the order was cancelled. The log then has a gateway, a number and the values, and only the lost journal tied those to the key. Two orders with equal values give the same log, so nothing can tell the repeat of one from the other.
 - No fix is possible in the ledger or a replica either. The old reference is a hash of the key's text, and they get only another hash of it.
-- The library and `PUT /v1/payments/KEY` do not make the commands' search. That is possible, and not built: each client would have to learn the import's time from more than `f` replicas before it sends an older order. `paysNoKeyOfALostJournalAgainThroughTheLibrary` is an expected failure.
+- The library and `PUT /v1/payments/KEY` did not make the commands' search. [Now they do](lost-journal-paid-through-the-library.md).

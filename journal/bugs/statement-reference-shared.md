@@ -30,3 +30,11 @@ A reference that equals 0.4.0's for each first use, and differs for each later o
 | Return to 0.4.0's reference for all entries | It ends the double booking during the change of commands, but a payee would drop every later use for ever. |
 
 Both issues stay open. The first is avoided by exporting no height with both commands.
+
+## Why even the whole history does not suffice
+
+A second attempt looked for a fix that refuses visibly, or that scans only for the blocks of version 4.
+
+- **Two uses in version 4.** Release 0.4.0 has exported the second use under the first one's reference. One payee has dropped it. Another has booked it, because its duplicate check is shorter than the retention, or after its closing balance did not match. The first needs a new reference and the second the old one, and both have the same log. So a scan only exchanges one wrong booking for the other.
+- **Both commands.** The old command's reference is a function of the entry alone, so a second use either collides with the first or differs between the commands. The scan above would spare only the first uses.
+- **Refusing the old command.** Its statement makes the same calls as any library of 0.4.0, which must keep working, so a node cannot refuse only that command. The new command cannot know what the old one has exported.

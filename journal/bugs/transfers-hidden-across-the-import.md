@@ -19,3 +19,11 @@ The last row first looked safe, because a later import finds the number used. Bu
 So in every row, a replay by the ledger can pay twice, while leaving the entry out reverts it with proof, as promised. The first two rows have no fix at all. The last would need an import that is bound to one epoch, and replay blocks that mix sequence numbers with payment ids, which no reader of version 4 can verify. It would help only between the upgrade block and that bank's import.
 
 **Tests.** The ledger's `UpgradeTest.replaysAnOlderTransferOfABankThatHasImportedNothing` is an expected failure, which the ledger alone must not make pass, and `leavesOlderEntriesOutOfAReplayOfVersion4` has the first row.
+
+## A second look, before version 5 was fixed
+
+The ledger alone could close the race above: it replays the transfer, lists its number in the state, and rejects `CompleteImport` until an import has bound each listed number. That was not built:
+
+- It is safe only for a bank that has imported nothing. The state of version 4 does not record that, and a cancelled import leaves no number there. So it would not help a chain that release 0.4.0 has upgraded.
+- It still needs replay blocks with sequence numbers after the upgrade block. The search for [lost keys](lost-journal-paid-through-the-library.md) and the import both rely on those numbers never changing again.
+- The first two rows, and so the known issue, would stay. Each reversal has its proof.

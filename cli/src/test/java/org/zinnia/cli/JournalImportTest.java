@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.PaymentConflictException;
+import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.relay.Sql;
 import org.zinnia.node.Node;
 import org.zinnia.node.config.NodeConfig;
@@ -33,7 +36,6 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -179,7 +181,6 @@ class JournalImportTest {
   }
 
   @Test
-  @ExpectedFailure("the repeat has paid again")
   void paysNoKeyOfALostJournalAgainThroughTheLibrary() throws Exception {
     importWithoutCommandJournal();
     JsonNode balance = commands.runJson(0, "account get 0:0" + CALLER).get("balance");
@@ -192,7 +193,21 @@ class JournalImportTest {
 
     try (var runtime = new ClientRuntime(Documents.readGenesis(directory.resolve("genesis.json")));
         var client = GatewayClient.builder(runtime, credentials).open()) {
-      client.submit("single", transfer, Instant.parse("2025-01-01T00:00:00Z")).getFinal().get();
+      Instant createdAt = Instant.parse("2025-01-01T00:00:00Z");
+      assertThat(client.cancel("single", createdAt).getFinal().get().getOutcome())
+          .isEqualTo(SubmissionResult.Kind.APPLIED);
+      var repeat = client.submit("single", transfer, createdAt).getFinal().get().receipt();
+      assertThat(repeat.content().gatewayId()).isEqualTo(Ids.createGatewayId(0, 8));
+      assertThat(
+              client
+                  .submit(
+                      "single", transfer.withDeadline(Instant.now().plusSeconds(3_600)), createdAt)
+                  .getFinal())
+          .failsWithin(Duration.ofMinutes(2))
+          .withThrowableThat()
+          .withCauseInstanceOf(PaymentConflictException.class);
+      assertThat(client.cancel("never-sent", createdAt).getFinal().get().getOutcome())
+          .isEqualTo(SubmissionResult.Kind.CANCELLED);
     }
 
     assertThat(commands.runJson(0, "account get 0:0" + CALLER).get("balance"))

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.ReplicaSelector;
 import org.zinnia.client.connection.RuntimeCore;
-import org.zinnia.client.submit.ReceiptMatcher;
+import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.client.submit.SubmissionRequest;
 import org.zinnia.client.submit.SubmissionTracker;
 import org.zinnia.protocol.codec.InvalidDataException;
@@ -163,7 +163,7 @@ public final class GatewayClient implements AutoCloseable {
    * stated none. In an imported entry, it equals a missing reference.
    */
   public static UUID deriveReference(int gatewayId, String idempotencyKey) {
-    return ReceiptMatcher.deriveReference(gatewayId, idempotencyKey);
+    return LostKeyFinder.deriveReference(gatewayId, idempotencyKey);
   }
 
   /**

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.SubmissionResult.Kind;
+import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
@@ -72,6 +73,38 @@ class ImportedKeyTest {
                   .sequence())
           .isEqualTo(5);
     }
+  }
+
+  /** Without a final block, the absence of the import's marker shows that no key is lost. */
+  @ParameterizedTest(name = "provesFirstBlock={0}")
+  @ValueSource(booleans = {false, true})
+  void sendsANewOrderAfterAnOldOneThatNeedsTheSearchForLostKeys(boolean provesFirstBlock) {
+    cluster.replicas.forEach(replica -> replica.provesFirstBlock = false);
+    var client = process.openClient();
+    cluster.replicas.getLast().provesFirstBlock = provesFirstBlock;
+    process.runFor(60_000);
+
+    client.submit("old", createTransfer(1), Instant.EPOCH);
+    process.awaitFinal(client.submit("new", createTransfer(2), process.getNow()));
+
+    assertThat(cluster.chain.listOperations())
+        .containsExactly(createTransfer(1), createTransfer(2));
+    assertThat(cluster.replicas.getFirst().lookupCount).hasValue(provesFirstBlock ? 0 : 1);
+  }
+
+  @Test
+  void sendsNoOldOrderWhileTheGatewaysOfAnUpgradedChainAreUnproven() {
+    cluster.replicas.forEach(replica -> replica.provesFirstBlock = false);
+    cluster.chain.executeEntry(
+        createContent(LostKeyFinder.IMPORT_MARKER_KEY, new Operation.Cancel()));
+    var client = process.openClient();
+    process.runFor(60_000);
+
+    client.submit("old", createTransfer(1), Instant.EPOCH);
+    process.runFor(60_000);
+
+    assertThat(cluster.chain.listPayments()).isEmpty();
+    assertThat(client.getStatus().lastError()).contains("from before release 0.4.0");
   }
 
   @Test

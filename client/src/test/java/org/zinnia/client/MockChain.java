@@ -380,6 +380,15 @@ final class MockChain {
     return response;
   }
 
+  /** A real chain has an empty final block 1 soon after its start, and this one has none. */
+  synchronized BlockProof createFirstBlockProof() {
+    BlockHeader header = createHeader(Instance.MAIN, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO);
+    Statement statement =
+        Statement.forAttestation(history.getEpoch(), header.computeId(), Digest.ZERO);
+    return new BlockProof(
+        header, null, certifyStatement(statement.withKind(StatementKind.CONFIRM)));
+  }
+
   private BlockProof createProof(int height) {
     BlockHeader header = getHeader(height);
     if (height > checkpointHeight) {

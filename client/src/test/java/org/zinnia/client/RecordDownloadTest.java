@@ -137,6 +137,25 @@ class RecordDownloadTest {
     payWhileRecordsLoad(client -> client.submit("old", createTransfer(1), Instant.EPOCH));
   }
 
+  /** Slow clocks have lowered the expiry time in the epoch before the anchor's. */
+  @Test
+  void paysNoOrderThatHasExpiredInAnOmittedEpoch() {
+    Instant createdAt = Instant.now().minus(Duration.ofDays(2));
+    cluster.chain.moveHorizon(createdAt);
+    cluster.chain.moveHorizon(createdAt);
+    cluster.chain.closeEpoch();
+    cluster.chain.lowerExpiry(Instant.EPOCH);
+    cluster.chain.closeEpoch();
+
+    try (var compact = new ClientRuntime(createAnchor());
+        var client = GatewayClient.builder(compact, MockChain.createCredentials()).open()) {
+      assertThat(client.submit("old", createTransfer(1), createdAt).getSaved())
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withCauseInstanceOf(OrderTooOldException.class);
+    }
+  }
+
   private void payWhileRecordsLoad(Function<GatewayClient, Submission> followOldOrder)
       throws Exception {
     var loadStart = new CountDownLatch(1);
@@ -172,7 +191,7 @@ class RecordDownloadTest {
   private EpochHistory createAnchor() {
     EpochHistory history = cluster.chain.getHistory();
     return new EpochHistory(history.getGenesis(), LibraryVerifier.INSTANCE)
-        .startFromSummary(history.getSummary(EPOCH));
+        .startFromSummary(history.getSummary(history.getEpoch()));
   }
 
   private void injectFault(MockReplica replica, Fault fault) {

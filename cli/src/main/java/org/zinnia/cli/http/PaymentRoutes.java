@@ -62,7 +62,7 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     String key = JsonPaymentReader.parseKey(request.pathParameter());
     Reply reply = new Reply(key, request.getWaitOptions(), request.getFlag("receipt"));
     Instant createdAt = JsonPaymentReader.readCreationTime(request.body());
-    Submission submission = log.client().cancel(EntryId.fromKey(key), createdAt);
+    Submission submission = log.client().cancel(key, createdAt);
     return awaitSettlement(request, reply, submission)
         .thenApplyAsync(_ -> reportKeyResult(reply, submission), request.loop());
   }

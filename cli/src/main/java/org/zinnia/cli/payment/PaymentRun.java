@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.Horizon;
@@ -47,9 +47,6 @@ public final class PaymentRun {
 
   /** A payment with the longest identifiers, its submission and its receipt. */
   private static final long PAYMENT_HEAP_BYTES = 4 << 10;
-
-  /** How far the clock that dates a message may be ahead of block time. */
-  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
   private static final class Row {
     final Payment payment;
@@ -139,14 +136,12 @@ public final class PaymentRun {
     Iterator<PaymentLookup> results = lookups.findOwnPayments(keys, createdAt).iterator();
     Map<String, Receipt> receipts = new HashMap<>();
     keys.forEach(key -> results.next().receipts().forEach(receipt -> receipts.put(key, receipt)));
-    Receipt importReceipt = receipts.get(ImportMarkers.FINISHED_KEY);
-    if (importReceipt != null) {
+    if (receipts.containsKey(ImportMarkers.FINISHED_KEY)) {
       List<Payment> unknown =
           payments.stream()
               .filter(payment -> !receipts.containsKey(payment.idempotencyKey()))
               .toList();
-      receipts.putAll(
-          new OldResults(lookups, gatewayId).findResults(unknown, createdAt, importReceipt));
+      receipts.putAll(new OldResults(lookups, gatewayId).findResults(unknown));
     }
     return receipts;
   }
@@ -208,13 +203,8 @@ public final class PaymentRun {
       return true;
     }
     return (receipt == null || receipt.outcome() != Outcome.APPLIED)
-        && canBePaymentOfOrder(formerReceipt, createdAt);
-  }
-
-  /** Returns false if {@code payment} precedes the order. */
-  static boolean canBePaymentOfOrder(Receipt payment, @Nullable Instant createdAt) {
-    Instant paidAt = Instant.ofEpochMilli(payment.blockProof().header().timestampMillis());
-    return createdAt == null || !createdAt.isAfter(paidAt.plus(CLOCK_TOLERANCE));
+        && (createdAt == null
+            || LostKeyFinder.canBePaymentOfOrder(formerReceipt, createdAt.toEpochMilli()));
   }
 
   /** Returns one message for each result with {@link PaymentResult.Failure#AMBIGUOUS_RETURN}. */

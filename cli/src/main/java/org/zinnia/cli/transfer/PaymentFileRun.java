@@ -21,7 +21,6 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
-import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -131,9 +130,7 @@ record PaymentFileRun(
               payment ->
                   switch (action) {
                     case SUBMIT -> run.submitPayment(client, payment, content.createdAt());
-                    case CANCEL ->
-                        client.cancel(
-                            EntryId.fromKey(payment.idempotencyKey()), content.createdAt());
+                    case CANCEL -> client.cancel(payment.idempotencyKey(), content.createdAt());
                   },
               waitOptions,
               progress);

@@ -11,7 +11,6 @@ import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
-import org.zinnia.protocol.entry.EntryId;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -55,7 +54,7 @@ final class TransferCancelCommand extends OrderCommand {
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, keys.getFirst())) {
       List<Submission> submissions =
-          keys.stream().map(key -> client.cancel(EntryId.fromKey(key), createdAt)).toList();
+          keys.stream().map(key -> client.cancel(key, createdAt)).toList();
       return idempotencyKeys.size() == 1
           ? awaitResult(
               runtime,

@@ -6,18 +6,13 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.Inputs;
-import org.zinnia.cli.payment.OldResults;
 import org.zinnia.cli.payment.Payment;
-import org.zinnia.cli.payment.PaymentLookups;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.SubmissionResult;
-import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.IdParser;
-import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Operation;
-import org.zinnia.protocol.receipt.Receipt;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -119,42 +114,12 @@ final class TransferSubmitCommand extends OrderCommand {
     Payment.checkDeadline(key, transfer, createdAt);
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, key)) {
-      Receipt oldPayment;
-      try {
-        oldPayment =
-            options.reference == null ? findOldPayment(runtime, key, transfer, createdAt) : null;
-      } catch (UnavailableException failure) {
-        printProgress(
-            "The outcome is unknown, because the key's lookup failed (%s). Nothing was sent now, but an earlier attempt may have executed. Repeat the command."
-                .formatted(failure.getMessage()));
-        SubmissionResult unknown = SubmissionResult.UNKNOWN;
-        return reportResult(
-            runtime,
-            formatResult(EntryId.fromKey(key), key, unknown),
-            unknown,
-            SubmissionResult.Kind.APPLIED);
-      }
       return awaitResult(
           runtime,
           client,
           key,
-          oldPayment == null
-              ? client.submit(key, transfer, createdAt)
-              : client.watchReceipt(oldPayment),
+          client.submit(key, transfer, createdAt),
           SubmissionResult.Kind.APPLIED);
     }
-  }
-
-  private @Nullable Receipt findOldPayment(
-      ClientRuntime runtime, String key, Operation.Transfer transfer, Instant createdAt)
-      throws IOException, InterruptedException {
-    var lookups =
-        new PaymentLookups(
-            caller.withAllReplicas().createQueryClient(runtime), wait.getTimeout(), _ -> {});
-    Receipt payment = new OldResults(lookups, caller.getGatewayId()).findPayment(key, createdAt);
-    if (payment != null && !OldResults.hasValues(payment, transfer)) {
-      throw createKeyConflict(key, payment);
-    }
-    return payment;
   }
 }

@@ -27,15 +27,16 @@ public final class HeaderReader {
   public @Nullable BlockHeader getFinalHeader(long height) {
     return router
         .createBlockFanOut(Wire.GetBlockProofRequest.newBuilder().setHeight(height))
-        .findAnswer(
-            response -> {
-              BlockHeader header = verifyFinalHeader(response.getBlockProof());
-              InvalidDataException.require(
-                  header == null || header.height() == height,
-                  "the proof is not of height %d",
-                  height);
-              return header;
-            });
+        .findAnswer(response -> verifyFinalHeader(runtime, response, height));
+  }
+
+  /** Returns null if {@code response} has no proof. */
+  static @Nullable BlockHeader verifyFinalHeader(
+      RuntimeCore runtime, Wire.GetBlockProofResponse response, long height) {
+    BlockHeader header = verifyFinalHeader(runtime, response.getBlockProof());
+    InvalidDataException.require(
+        header == null || header.height() == height, "the proof is not of height %d", height);
+    return header;
   }
 
   public @Nullable BlockHeader findFinalHeader(Instant time) {
@@ -60,11 +61,11 @@ public final class HeaderReader {
 
   private @Nullable BlockHeader verifyFirstHeader(
       Wire.GetBlockProofResponse response, Instant time) {
-    BlockHeader header = verifyFinalHeader(response.getBlockProof());
+    BlockHeader header = verifyFinalHeader(runtime, response.getBlockProof());
     if (header == null) {
       return null;
     }
-    BlockHeader parent = verifyFinalHeader(response.getParentProof());
+    BlockHeader parent = verifyFinalHeader(runtime, response.getParentProof());
     boolean isFirst =
         parent == null
             ? header.height() == 1
@@ -78,7 +79,7 @@ public final class HeaderReader {
     return header;
   }
 
-  private @Nullable BlockHeader verifyFinalHeader(ByteString bytes) {
+  private static @Nullable BlockHeader verifyFinalHeader(RuntimeCore runtime, ByteString bytes) {
     if (bytes.isEmpty()) {
       return null;
     }

@@ -1,12 +1,12 @@
 package org.zinnia.client.submit;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -14,8 +14,8 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Decides what the receipt for a submission's id means for that submission. */
-public final class ReceiptMatcher {
-  private static final UUID NO_REFERENCE = new UUID(0, 0);
+final class ReceiptMatcher {
+  static final UUID NO_REFERENCE = new UUID(0, 0);
 
   /** The meaning of a receipt. */
   sealed interface Match {}
@@ -44,12 +44,6 @@ public final class ReceiptMatcher {
 
   private ReceiptMatcher() {}
 
-  /** Returns the reference that the commands of release 0.3.0 gave a transfer without one. */
-  public static UUID deriveReference(int gatewayId, String idempotencyKey) {
-    return UUID.nameUUIDFromBytes(
-        (gatewayId + ":" + idempotencyKey).getBytes(StandardCharsets.UTF_8));
-  }
-
   /**
    * Returns whether the result needs a second, <i>linked</i> receipt: that of the old entry which
    * an import names, or that of the transfer which paid a duplicate's reference.
@@ -69,7 +63,9 @@ public final class ReceiptMatcher {
 
   /** The submission has its linked receipt if it {@link #needsLink} and that can be found. */
   static Match matchReceipt(TrackedSubmission submission, Receipt receipt) {
-    Receipt linked = submission.getLinkedReceipt();
+    // Only the old payment of a lost key has a sequence number in place of the submission's id.
+    boolean isOldPayment = receipt.content().id().isSequence() && !submission.getId().isSequence();
+    Receipt linked = isOldPayment ? receipt : submission.getLinkedReceipt();
     if (linked != null && !receipt.isDuplicateTransfer()) {
       return matchesImportedEntry(submission, linked)
           ? new Result(submission.createResult(linked, null))
@@ -106,7 +102,7 @@ public final class ReceiptMatcher {
         && submission.getOperation() instanceof Operation.Transfer transfer
         && imported.content().operation() instanceof Operation.Transfer old) {
       Set<UUID> missing =
-          Set.of(NO_REFERENCE, deriveReference(imported.content().gatewayId(), key));
+          Set.of(NO_REFERENCE, LostKeyFinder.deriveReference(imported.content().gatewayId(), key));
       if (missing.contains(transfer.reference()) && missing.contains(old.reference())) {
         return transfer.movesSameFunds(old)
             && Objects.equals(transfer.notAfterMillis(), old.notAfterMillis());

@@ -31,6 +31,7 @@ final class SigningHorizon {
 
   private ClosedEpochExpiry closedEpochs = new ClosedEpochExpiry(List.of());
   private int closedEpochCount;
+  private boolean hasOmittedEpochs;
 
   SigningHorizon(RuntimeCore runtime) {
     this.runtime = runtime;
@@ -94,7 +95,8 @@ final class SigningHorizon {
   }
 
   private Horizon restoreExpiry(EpochHistory history) {
-    if (closedEpochCount != history.getEpoch()) {
+    if (closedEpochCount != history.getEpoch() || (hasOmittedEpochs && history.hasAllRecords())) {
+      hasOmittedEpochs = !history.hasAllRecords();
       closedEpochs = ClosedEpochExpiry.fromHistory(history);
       closedEpochCount = history.getEpoch();
     }

@@ -19,6 +19,7 @@ import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.connection.TrackedBlock;
 import org.zinnia.client.grpc.Wire;
+import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.submit.TrackedSubmission.State;
 import org.zinnia.protocol.chain.BlockProof;
@@ -65,6 +66,8 @@ public final class SubmissionTracker {
   private final FinalReceiptAuditor finalAuditor;
   private final ReversalResolver reversals;
   private final OldReceiptCheck oldReceipts;
+  private final LostKeyFinder lostKeys;
+  private final OldOrderCheck oldOrders;
 
   /** The watches whose receipts are of an epoch that the runtime does not know yet. */
   private final List<TrackedSubmission> earlyWatches = new ArrayList<>();
@@ -99,6 +102,8 @@ public final class SubmissionTracker {
     auditor = new ReceiptAuditor(caller, events, options.order);
     finalAuditor = new FinalReceiptAuditor(caller, options.order, this::reopenSubmission);
     oldReceipts = new OldReceiptCheck(caller, events);
+    lostKeys = new LostKeyFinder(caller, gatewayId, finder, () -> listLookupBanks(options.order));
+    oldOrders = new OldOrderCheck(caller, lostKeys, outbox.horizon, events);
     reversals = new ReversalResolver(caller, events);
     status =
         new ClientStatus(
@@ -110,6 +115,7 @@ public final class SubmissionTracker {
     loop.execute(
         () -> {
           sender.start();
+          lostKeys.prefetchFirstHeader();
           loop.scheduleAt(
               loop.getNowMillis() + loop.getRandom().nextLong(TICK_MILLIS), this::runTasks);
         });
@@ -184,7 +190,10 @@ public final class SubmissionTracker {
     }
     if (!isClosed) {
       updateStatus(
-          numbering.getLastError().isEmpty() ? sender.getLastError() : numbering.getLastError());
+          Stream.of(numbering.getLastError(), sender.getLastError(), oldOrders.getLastError())
+              .filter(error -> !error.isEmpty())
+              .findFirst()
+              .orElse(""));
     }
   }
 
@@ -234,8 +243,7 @@ public final class SubmissionTracker {
     } else if (!submission.hasId()) {
       numbering.addSubmission(submission);
     } else {
-      deadlines.addSubmission(submission);
-      sendSubmission(submission);
+      oldOrders.checkSubmission(submission);
     }
   }
 
@@ -428,7 +436,19 @@ public final class SubmissionTracker {
           ReceiptLookups.Handler,
           ReceiptAuditor.Handler,
           ReversalResolver.Handler,
-          OldReceiptCheck.Handler {
+          OldReceiptCheck.Handler,
+          OldOrderCheck.Handler {
+    @Override
+    public void onChecked(TrackedSubmission submission) {
+      deadlines.addSubmission(submission);
+      sendSubmission(submission);
+    }
+
+    @Override
+    public void onOldPayment(TrackedSubmission submission, Delivery delivery) {
+      acceptReceipt(submission, delivery);
+    }
+
     @Override
     public void onReceipt(TrackedSubmission submission, Delivery delivery) {
       if (submission.getState() != State.SENDING

@@ -31,7 +31,10 @@ final class TrackedSubmission implements Submission {
 
   /** What a submission waits for. Each state but the last two can also lead to FAILED. */
   enum State {
-    /** For its admin sequence number, its epoch record, or an earlier submission with its id. */
+    /**
+     * For its admin sequence number, its epoch record, the {@link OldOrderCheck}, or an earlier
+     * submission with its id.
+     */
     WAITING,
     /** For a receipt from the submit stream. It is in the {@link Outbox}. */
     SENDING,

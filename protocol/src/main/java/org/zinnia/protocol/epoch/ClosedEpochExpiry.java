@@ -19,7 +19,8 @@ public record ClosedEpochExpiry(List<BlockHeader> winners) {
   /** Omits the epochs that a compact history would have to load. */
   public static ClosedEpochExpiry fromHistory(EpochHistory history) {
     return new ClosedEpochExpiry(
-        IntStream.rangeClosed(Math.max(1, history.getFirstEpoch()), history.getEpoch())
+        IntStream.rangeClosed(
+                history.hasAllRecords() ? 1 : history.getFirstEpoch(), history.getEpoch())
             .mapToObj(history::getStartHeader)
             .toList());
   }

@@ -16,6 +16,7 @@ import org.zinnia.node.gateway.feed.FeedSession;
 import org.zinnia.node.gateway.query.PaymentQueries;
 import org.zinnia.node.gateway.query.ReceiptAccounting;
 import org.zinnia.node.gateway.query.StateQueries;
+import org.zinnia.node.gateway.query.StatementQueries;
 import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.simulator.world.Host;
@@ -29,6 +30,7 @@ final class ReplicaApi {
   final ChainAccess chain;
   private final Host simulatedHost;
   private final StateQueries queries;
+  private final StatementQueries statements;
   private final PaymentQueries payments;
   private final ReceiptAccounting accounting;
   private final FeedSession.Source feeds;
@@ -41,6 +43,7 @@ final class ReplicaApi {
     chain = new ChainAccess(host);
     BranchRegistry branches = new BranchRegistry(chain);
     queries = new StateQueries(host, views, chain);
+    statements = new StatementQueries(views, chain);
     payments = new PaymentQueries(host, views, chain, branches);
     accounting = new ReceiptAccounting(host, views, chain, branches);
     feeds = new FeedSession.Source(host, views, chain, branches);
@@ -64,6 +67,7 @@ final class ReplicaApi {
       case Wire.FindPaymentsRequest request ->
           payments.findPayments(request, caller.requirePrincipal());
       case Wire.GetGatewayRequest request -> queries.getGateway(request, caller.requirePrincipal());
+      case Wire.GetBlockProofRequest request -> statements.getBlockProof(request);
       case Wire.ResolveBlocksRequest request -> accounting.resolveBlocks(request);
       case Wire.SubmitReceiptRequest request -> accounting.submitReceipt(request, caller);
       case Wire.SubmitGovernanceRequest request -> accounting.submitGovernance(request);
