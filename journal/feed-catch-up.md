@@ -77,6 +77,8 @@ Five of the six feeds of us-west became current, after 58 to 69 s. But five othe
 - Feeds that have moved, or have advanced during the backlog, no longer reach a block together, so each probably pays for its own pass. Keeping the trees, or one pass for all feeds of a replica, is the next step.
 - `peak-fork-long` is among [the later runs](headroom-runs.md).
 
+[The later causes](bugs/feeds-never-current-after-fork.md) were the pause and the order of the races. That fix replaces the pause's condition and the return after 20 s, and adds a race for a bank with a seat.
+
 ## Not built
 
 | Option | Why |
@@ -84,5 +86,4 @@ Five of the six feeds of us-west became current, after 58 to 69 s. But five othe
 | Omit the reversals of events that a feed never delivered | The audit's sum counts them, so stored cursors would differ. It does not help the losing side. |
 | Keep the upper levels of the fork's trees | The replicas read each block about twice. At one event in 15 entries, 42% of the subtrees of 8 leaves must still be hashed. |
 | One feed over several replicas | Each range needs a proven start, and only a bank with a third of all transfers would gain. |
-| A race for a bank with a seat | Its own replica would have to audit the same events later. |
 | Races without the replica's count | Each of 14 excluded banks would read twice at the time of the highest load. |

@@ -29,6 +29,15 @@ The samples do not name a feed's replica. That column follows from the bytes tha
 - Each round of `ReplicaRace` has the four nearest replicas and one other. After 10 s of a catch-up, every feed races. The count of feeds now includes the replica's own, so races go to replicas that have finished.
 - A feed stays at the winner until it has caught up, or another race moves it.
 
+**A small copy.** Seven replicas on five busy cores displaced 120,000 credits of one bank. Its nearest replica sent 120 kB a second, and the others were 150 ms away. One run each, in seconds from the recovery until the feed was current:
+
+| | Before | After |
+|---|---|---|
+| An excluded bank | 57 | 21 |
+| A bank with a seat | 56 | 22 |
+
+The copy shows the races, and not the pause. The earlier case of an excluded bank's feed at a far and slow replica passed before and after these changes.
+
 **Tests.** `FeedThrottleTest`, and in `FeedRaceTest`: `leavesASlowReplicaAtWhichItIsAloneAndDoesNotReturnToCatchUp` and `racesANearReplicaAgainBeforeItHasTriedAllFarOnes`.
 
 **Cost.** Receipts must be late before the pause begins. A feed that leaves its own replica is stale until that has audited the same events. A race costs another replica about 2 s of a catch-up.

@@ -157,11 +157,12 @@ class FeedRaceTest {
     assertThat(batches.getLast().replicaBank()).isZero();
   }
 
-  /** Replicas 1 and 2 are near. All are equally slow, until the other feeds of 2 have finished. */
+  /** No replica is faster than 1, until the other feeds of the near replica 2 have finished. */
   @Test
   void racesANearReplicaAgainBeforeItHasTriedAllFarOnes() throws Exception {
     List<Integer> banks = IntStream.rangeClosed(1, 17).boxed().toList();
-    banks.forEach(bank -> setLoad(bank, bank == 1 ? 3 : 2, 400));
+    banks.forEach(bank -> setLoad(bank, 2, 800));
+    setLoad(1, 3, 400);
     replicas.onCall =
         (_, _) -> {
           if (replicas.getTimeMillis() > 8_000) {
