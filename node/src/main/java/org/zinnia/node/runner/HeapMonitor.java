@@ -125,7 +125,7 @@ public final class HeapMonitor implements AutoCloseable {
     long marginBytes = budget.getBytes(HeapShare.STATE_COPIES) / 4;
     long allocatedBytes = memory.getAllocatedBytes();
     long startMillis = MonotonicClock.getMillis();
-    if (memory.getUsedBytes() > budget.getStateLimitBytes() - marginBytes
+    if (memory.getUsedBytes() > budget.getStateLimitBytes() - 2 * marginBytes
         && allocatedBytes - allocatedBytesAtCollection
             > Math.max(MINIMUM_GARBAGE_BYTES, marginBytes)
         && startMillis >= nextCollectionMillis) {
