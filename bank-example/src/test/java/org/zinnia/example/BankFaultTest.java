@@ -82,12 +82,16 @@ class BankFaultTest {
     void startProcess() throws IOException {
       process =
           startJava(
-              Redirect.appendTo(home.resolve("log").toFile()),
+              Redirect.appendTo(getLogFile().toFile()),
               BankInstance.class,
               cluster.directory(),
               BankInstance.BANKS.get(bankIndex),
               home,
               getUrl(bankIndex));
+    }
+
+    Path getLogFile() {
+      return home.resolve("log");
     }
 
     void setUnreachableReplicas(String digits) throws IOException {
@@ -220,7 +224,9 @@ class BankFaultTest {
   }
 
   private static void restartInstance(Instance instance) throws Exception {
-    assertThat(instance.process.isAlive()).as("%s is running", instance.home).isTrue();
+    assertThat(instance.process.isAlive())
+        .as("%s is running. Its log:%n%s", instance.home, Files.readString(instance.getLogFile()))
+        .isTrue();
     instance.process.destroyForcibly().waitFor();
     instance.startProcess();
   }

@@ -33,6 +33,9 @@ final class ForkedConsortium {
     }
     TestConsortium.waitUntil(() -> banks.streamSigningNodes(0).count() == 3);
     commands.run();
+    // A faulty replica can have supplied a receipt, and only the honest one keeps the branch.
+    long height = machines.stream().mapToLong(this::getHeight).max().orElseThrow();
+    TestConsortium.waitUntil(() -> getHeight(machines.getFirst()) >= height);
     machines.forEach(banks::stopNode);
   }
 
@@ -48,5 +51,9 @@ final class ForkedConsortium {
     banks.startNode("bank0");
     banks.startNode("bank1");
     banks.waitUntilSigning(1, 2);
+  }
+
+  private long getHeight(String machine) {
+    return banks.getHost(machine).getStore().getCommittedTip().height();
   }
 }

@@ -76,9 +76,15 @@ public final class TestCluster implements AutoCloseable {
     return NodeConfig.read(configFiles.get(index));
   }
 
+  /** A node is active with a quorum, but lags until it is connected to the leader. */
   public void startAllNodes() throws IOException {
     for (int index = 0; index < configFiles.size(); index++) {
       startNode(index, Map.of(), NodeHooks.NONE);
+    }
+    for (int index : nodes.keySet()) {
+      TestNetwork.waitUntil(
+          "the connections of node " + index,
+          () -> getHost(index).getStatus().unreachable().isEmpty());
     }
     nodes.keySet().forEach(this::waitUntilActive);
   }

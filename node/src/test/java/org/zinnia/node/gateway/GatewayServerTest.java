@@ -239,7 +239,8 @@ class GatewayServerTest {
           var reading = queries.getTransfer(gatewayId, id);
           return reading != null && reading.receipt().blockProof().isFinal();
         });
-    queries.awaitCheckpoint();
+    long height = cluster.findEntryHeight(0, new EntryKey(0, id));
+    waitUntil("a checkpoint", () -> cluster.getHost(0).getStatus().checkpointHeight() >= height);
     var checkpoint = cluster.getHost(0).getHead().checkpoint();
     cluster.stopNode(0);
     Path dataDirectory = cluster.readConfig(0).dataDirectory();
