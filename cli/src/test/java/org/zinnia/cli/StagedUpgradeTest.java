@@ -6,8 +6,6 @@ import static org.zinnia.cli.TestConsortium.waitUntil;
 
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.cli.base.FileTrees;
+import org.zinnia.io.PortRanges;
 import org.zinnia.node.config.NodeConfig;
 import org.zinnia.node.upgrade.InstalledRelease;
 import org.zinnia.node.upgrade.UpgradeFiles;
@@ -157,16 +156,14 @@ class StagedUpgradeTest {
 
   @Test
   void stagesBesideAJmxPortAndSwitchesWithTheConfigurationOfThatMoment() throws Exception {
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      agentOptions =
-          Stream.of(
-                  "port=" + probe.getLocalPort(),
-                  "host=127.0.0.1",
-                  "authenticate=false",
-                  "ssl=false")
-              .map(option -> "-Dcom.sun.management.jmxremote." + option)
-              .collect(Collectors.joining(" "));
-    }
+    agentOptions =
+        Stream.of(
+                "port=" + PortRanges.reservePorts(1),
+                "host=127.0.0.1",
+                "authenticate=false",
+                "ssl=false")
+            .map(option -> "-Dcom.sun.management.jmxremote." + option)
+            .collect(Collectors.joining(" "));
     startNode("old", "seat");
     waitForField("seat", "/writable", "true");
     banks.runJson(0, "node stage @next" + CONFIG);
