@@ -19,6 +19,8 @@
 
 **Cost.** After over `f` clocks were more than a day ahead, the index grows until that date or the decision, even if every gateway's clock was right. Those clocks can already stop writes. A library of 0.4.0 that holds a false expiry time needs a second epoch change, or the decision and then up to two retentions.
 
+**On four real replicas** with a retention of five minutes and clocks three days ahead, the repeat paid again before the fix, and got its first receipt after it. After the decision the horizon passed the order. With clocks a year ahead, new orders still paid after the correction (one run each).
+
 **Tests.** In `HorizonTest`, against the ledger alone: `expiresAnOrderOfFastClocksBeforeItIsForgotten`, `keepsAnOrderExpiredAfterBlockTimeFallsFalsely`, `restoresEachLoweredExpiryTimeAMinuteAfterItAlsoFromASnapshot` and `keepsTheMarksOfFalseClocksIfTheRetentionChangesOrItsConfirmationIsUndone`. The simulator's `RetentionTest` expected the horizon to pass such blocks by itself, which was the bug. It now expects that only after the decision. The client has `RecordDownloadTest.paysNoOrderThatHasExpiredInAnOmittedEpoch`.
 
 ## What remains

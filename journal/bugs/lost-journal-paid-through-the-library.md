@@ -26,6 +26,8 @@ Nearly no order needs the search. Each of these excludes it:
 
 **Cost.** One more call when a client starts. An order from before the import takes one lookup for each old gateway. If such a key was paid with other values, only its row of a file is `AM05`, where the whole file was invalid. A dry run no longer counts it as repeated.
 
+**On four real replicas** that were upgraded from 0.3.0, a `PUT` right after an epoch change paid again before the fix, and a cancel said `CANCELLED`. After it, both returned the old payment, and an unpaid old order was paid (one run each).
+
 **Tests.** `JournalImportTest.paysNoKeyOfALostJournalAgainThroughTheLibrary`, and in the client's `ImportedKeyTest` `sendsANewOrderAfterAnOldOneThatNeedsTheSearchForLostKeys` and `sendsNoOldOrderWhileTheGatewaysOfAnUpgradedChainAreUnproven`.
 
 **What remains** has [no fix](lost-journal-paid-through-another-gateway.md#what-remains): the old library's payment without a reference left no trace of its key.

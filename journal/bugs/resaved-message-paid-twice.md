@@ -54,4 +54,6 @@ A review found that this check also lacked the first fix's comparison of legacy 
 
 **Cost.** A new payment with a UETR cannot have such identifiers either, although 0.4.0 paid it. Its sender must replace those characters before the first submission. A return without `OrgnlUETR` can still repeat those of its original, because a misread one finds no original.
 
+**On four real replicas,** the copy `M?ller` of a cancelled message paid before this fix, and was refused after it.
+
 **Tests.** In `PaymentFileTest`: `paysNoWronglyDecodedCopyOfACancelledMessageWithAUetr`, which has the former expected failure's copy, and `cancelsTheOtherTransfersOfAFileWithAnIdentifierThatIsNotAscii`. `PaymentReadersTest` expects the refusal and its key again, not only a mark, and has the rows that the second fix had dropped.
