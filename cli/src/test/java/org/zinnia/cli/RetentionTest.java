@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.grpc.Wire;
 import tools.jackson.databind.JsonNode;
@@ -97,13 +98,21 @@ class RetentionTest {
     banks.runJson(0, "transfer find " + REFERENCE + " --from 2020-01-01" + CALLER);
   }
 
-  @Test
-  void sendsNoSecondReturnAlthoughAReplicaServesTheForgottenOriginal() throws IOException {
+  /** A lookup takes the original only if more replicas than may be faulty serve it. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, has no original", "4, 3, too old to decide"})
+  void sendsNoSecondReturnAlthoughAReplicaServesTheForgottenOriginal(
+      int servingReplicaCount, int expectedExitCode, String expectedMessage) throws IOException {
     Instant paidAt = Instant.now().minus(Duration.ofHours(12));
     banks.setClocks(paidAt);
     banks.createDraft(RETENTION);
     banks.startChainFromDraft();
-    try (GatewayProxy proxy = banks.restartBehindProxy("bank0")) {
+    List<GatewayProxy> proxies = new ArrayList<>();
+    try {
+      for (int index = 0; index < servingReplicaCount; index++) {
+        proxies.add(banks.restartBehindProxy("bank" + index));
+        banks.waitUntilSigning(0, TestConsortium.BANK_COUNT);
+      }
       banks.runJson(
           0,
           "transfer submit --from 1:0 --to 0:1 --amount 300 --timeout 120 --idempotency-key original --created-at %s --reference %s%s%s"
@@ -113,18 +122,22 @@ class RetentionTest {
       banks.runJson(0, "transfer submit" + XML + CALLER);
       forgetPayments(paidAt);
       // A replica that lags behind the horizon gives the same answer.
-      proxy.editor =
-          message ->
-              message instanceof Wire.FindPaymentsRequest request
-                  ? request.toBuilder().setWithForgotten(true).build()
-                  : message;
+      for (GatewayProxy proxy : proxies) {
+        proxy.editor =
+            message ->
+                message instanceof Wire.FindPaymentsRequest request
+                    ? request.toBuilder().setWithForgotten(true).build()
+                    : message;
+      }
       writeReturn("SECOND", Instant.now());
 
       CommandRun run = CommandRun.execute(directory, "transfer submit" + XML + CALLER);
 
-      assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
-      assertThat(run.errorOutput()).contains("too old to decide");
+      assertThat(run.exitCode()).as("%s", run).isEqualTo(expectedExitCode);
+      assertThat(run.errorOutput()).contains(expectedMessage);
       bank.assertBalance(1000 - 250);
+    } finally {
+      proxies.forEach(GatewayProxy::close);
     }
   }
 
