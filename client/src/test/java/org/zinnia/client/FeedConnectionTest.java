@@ -57,9 +57,8 @@ class FeedConnectionTest {
                       WireCodec.encodeValues(cluster.chain.getHistory().getRecords()))
                   .build());
       assertThat(cluster.runtime.getHistory().getCommittee().getBanks().contains(0)).isFalse();
-      for (int count = 0; count < 100; count++) {
-        feed.readBatch();
-      }
+
+      assertThat(feed.readBatch().replicaBank()).isIn(2, 3);
       assertThat(honestStreamCount).as("streams at seated replicas").hasPositiveValue();
     }
   }
