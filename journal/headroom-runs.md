@@ -120,3 +120,20 @@ The copy of `ten-liars-peak` has 13 replicas, of which four are faulty, at 15,00
 | `slow-leader` | 1,974 to 2,228; 2,392 | 1,974 to 2,540; **2,703** |
 
 `junk-batches` is about 50 ms worse in every run, and the last two modes may be worse. The cause is not traced, and the scenario has not run on 31 machines with these changes.
+
+### A search for that cause
+
+**It was not found.** The simulator ran 0.4.0 and `b0685e70` with 13 replicas on the reference delays, of which four were faulty, and up to 10,000 entries a second. It has the consensus code, but no gateway, real disk or cost of a message.
+
+| Mode | Runs of each | 0.4.0, ms | `b0685e70` differs by at most, ms |
+|---|---|---|---|
+| `junk-batches`: p99, under five leaders | 5 | 440 to 490 | 0 |
+| `censor`: longest wait | 12 | 2,220 to 2,410 | 10 |
+| `slow-leader`: longest wait | 8 | 2,180 to 2,300 | 10 |
+
+- The leader's region alone moves that p99 by the 50 ms in question. The chain id fixes the order of leaders and depends on the testbed's ports, so the runs above had different leaders, and their ranges are not a comparison under one leader.
+- A distant leader now stays during an overload, which could have made that worse in every run. With pauses of 80 ms at random seats, the simulated one still passed the lead on as in 0.4.0, in five modes.
+- Only real machines could have triggered [the extension of the deadline](bugs/slow-reports-extended-a-faulty-leader.md), which is now removed. Whether it caused the longer waits is unknown.
+- The new testbed also samples the metrics of all replicas at the same instant, every 2 s. Its effect was not measured.
+
+Two pairs of runs with four real replicas showed nothing, because the host withheld a third of its cores: `junk-batches` had a p99 of 1.0 and 1.8 s with both releases. The next comparison needs quiet cores and one base port.
