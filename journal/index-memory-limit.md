@@ -54,4 +54,6 @@ In a memory cgroup, with a heap of 200 MiB and cold files. A direct read of 8 Ki
 
 Under the cap of 450 MiB, the new code also built an index of 137 million keys and 2.6 GB, with a merge of the highest level.
 
+**A node.** One of four replicas ran in a cgroup of 560 MiB with `-Xmx256m`, on a generated history whose index had 73 million keys and 1.5 GB. The kernel killed the previous code at its start. The new code kept its filters at 13 MB and its anonymous memory below 400 MB in every sample. The cluster saved all of 1,994 transfers at 100 a second, and all of 45,133 at 3,000 a second, with a p99 of 1.9 s. The node was then killed, lost its index, and was killed again during the rebuild. It signed again about 200 s later.
+
 **What stands in the way.** A lookup reads its pages one after the other, so a shortage is as slow as the disk's latency. Reading a batch's pages concurrently would gain up to the device's queue depth.

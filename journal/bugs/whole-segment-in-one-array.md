@@ -8,6 +8,6 @@
 
 **Fix.** All of them use `FileWindow`, which holds 256 KiB of a local file or 4 MiB of an object, or one record. An upload streams the file. Two readers now read a file twice, and must not trust the second read. An upload checks each chunk against the digests that name the object. The start's copy of the open segment is checked against a checksum of the scanned prefix.
 
-**Test.** `SegmentMemoryTest`, which now bounds the allocation between any two reads, also for a download and a rebuild.
+**Test.** `SegmentMemoryTest`, which now bounds the allocation between any two reads, also for a download and a rebuild. Both of the tester's scripts pass on real nodes, in a build that also has the new budget of the heap.
 
 **Cost.** An upload reads and hashes its file up to four times, from the page cache, and a start reads the open segment twice. A download makes twice as many requests. These were not timed.
