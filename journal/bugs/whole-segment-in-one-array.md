@@ -10,4 +10,6 @@
 
 **Test.** `SegmentMemoryTest`, which now bounds the allocation between any two reads, also for a download and a rebuild. Both of the tester's scripts pass on real nodes, in a build that also has the new budget of the heap.
 
+**A failure on the way.** The check of a sequence file at first read only the pages that its table points to. During a rebuild that table has no pointers, so a scrub passed while the object was still lost. `ObjectScrubTest` showed it once on overloaded cores, and `reportsALostSequenceFileAlsoForATableWithoutPointers` now shows it always. The check reads to the end again.
+
 **Cost.** An upload reads and hashes its file up to four times, from the page cache, and a start reads the open segment twice. A download makes twice as many requests. These were not timed.

@@ -27,8 +27,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.block.FullBlock;
+import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
 import org.zinnia.storage.archive.ObjectStore;
+import org.zinnia.storage.disk.Disk;
+import org.zinnia.storage.disk.FaultInjector;
+import org.zinnia.storage.index.IndexTable;
+import org.zinnia.storage.index.SequenceFiles;
+import org.zinnia.storage.index.TableFiles;
+import org.zinnia.storage.log.SegmentFiles;
 
 /** Scrubs and backups of a log with a damaged object. */
 @Timeout(300)
@@ -153,6 +160,23 @@ class ObjectScrubTest {
 
     try (var store = restoreWithoutIndex()) {
       assertChain(store, 69);
+    }
+  }
+
+  /** A rebuild gives a table such a file before the lookups switch to it. */
+  @Test
+  void reportsALostSequenceFileAlsoForATableWithoutPointers() throws Exception {
+    archiveSequenceFile();
+    getVersions(SEQUENCE_FILE_NAME).clear();
+    Disk disk = new Disk(FaultInjector.NONE);
+    Path index = data.resolve("index");
+    var files =
+        new SequenceFiles(index, new SegmentFiles(new Archive(disk, bucket), data.resolve("log")));
+
+    try (var table = new IndexTable(disk, TableFiles.listTables(index).getLast())) {
+      assertThat(table.getSegmentRange().first()).isPositive();
+      assertThatThrownBy(() -> files.verifyFile(table, index.resolve(SEQUENCE_FILE_NAME)))
+          .hasMessageContaining("is missing");
     }
   }
 

@@ -58,6 +58,13 @@ public final class FileWindow implements Closeable {
     return readRange(offset, Math.min(partBytes - offset % partBytes, endOffset - offset));
   }
 
+  /** Reads the parts after the last range, so that it throws if one of them is lost. */
+  public void readRemainingParts() throws IOException {
+    while (startOffset + bytes.length < fileLength) {
+      readPart(startOffset + bytes.length, fileLength);
+    }
+  }
+
   /** Writes up to {@code length} bytes from the start of the file. */
   public void copyBytes(int length, OutputStream output) throws IOException {
     for (int offset = 0; offset < Math.min(length, fileLength); offset += partBytes) {

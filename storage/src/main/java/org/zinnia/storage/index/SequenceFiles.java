@@ -157,6 +157,8 @@ public final class SequenceFiles {
               }
             }
           });
+      // A rebuilt table has no pointers, while lookups can still use those of the previous one.
+      file.readRemainingParts();
     }
   }
 
