@@ -476,3 +476,17 @@ It also passed 20,000 cases of `PaymentPropertyTest` with the read-ahead on a se
 ## The check for an early freeze allows for clock error (`e5c68862`)
 
 Justified: on 31 machines the first honest replica logged its freeze 29 ms before the scheduled heal of a 600 s fork and all 17 froze within 230 ms of the heal, which is consistent with clock error (inferred, not measured) and within the 100 ms margin that the other conflict checks already use. By code review, without a test run, `AttackCheck` and `RecoveryFigures` still detect any frozen sample of an honest replica more than 100 ms before the heal, so only a detection in the last 100 ms of the separation is newly accepted.
+
+## Races in tests
+
+[The bug's file](bugs/tests-read-a-lagging-replica.md) has the causes. No limit, workload or seed changed.
+
+| Test | Change |
+|---|---|
+| `SubmitStreamTest`, `Gateways`, `TestCluster`, `ForkedConsortium`, `GatewayServerTest` | Wait for a state that the unchanged assertions assume. |
+| `AdminSequenceTest` | Waits for a checkpoint where it slept for a second. |
+| `StagedUpgradeTest` | Reserves its JMX port, where it probed and released one. |
+| `BankFaultTest` | Prints the log of an instance that has exited. |
+| `FeedConnectionTest` | **Stricter:** the first batch after the exclusion must come from a seated replica. Before, a stream had to open at one within 100 batches. |
+| `HttpGatewayTest` | Expects the current text of the refusal of a non-ASCII identifier. |
+| `RetentionTest` of the commands | A lookup now ignores a forgotten original that one replica serves, so that return is refused with exit code 1. The former assertions hold if all replicas serve it, and the test has both cases. Neither pays. |
