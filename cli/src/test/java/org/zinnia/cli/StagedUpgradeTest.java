@@ -31,7 +31,6 @@ import org.zinnia.protocol.document.RecordMapper;
 import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.protocol.release.Release;
 import org.zinnia.storage.signer.FileSignerStore;
-import org.zinnia.testing.ExpectedFailure;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -192,6 +191,29 @@ class StagedUpgradeTest {
   }
 
   @Test
+  void hasNoStagedReleaseWhileTheGenesisIsOfAnotherChain() throws Exception {
+    startNode("old", "seat");
+    waitForField("seat", "/writable", "true");
+    banks.runJson(0, "node stage @next" + CONFIG);
+    banks.runJson(
+        0,
+        "genesis create @seat/member.json --name other --accounts @accounts.csv --gateways @gateways.csv --output @other-draft.json");
+    banks.runJson(
+        0,
+        "genesis sign @other-draft.json --member @seat/member.json --admin-key @bank0/admin.key --output @other.json");
+
+    DurableFiles.replaceFile(
+        NodeConfig.read(directory.resolve("seat/node.toml")).genesisFile(),
+        Files.readAllBytes(directory.resolve("other.json")));
+
+    waitForField("seat", "/staged_release/name", "");
+    waitUntil(
+        () ->
+            Assertions.assertDoesNotThrow(() -> Files.readString(directory.resolve("seat.log")))
+                .contains("is of another chain"));
+  }
+
+  @Test
   void refusesToStartItselfInTheDirectoryOfALaterRelease() throws Exception {
     Path activeFile = directory.resolve("seat/signer/upgrade/active.json");
     Files.createDirectories(activeFile.getParent());
@@ -230,7 +252,6 @@ class StagedUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure("the release after the link is moved back")
   void returnsToTheSeatsReleaseIfANewNodeWasStartedWithTheNextOne() throws Exception {
     startNode("old", "seat");
     waitForField("seat", "/writable", "true");

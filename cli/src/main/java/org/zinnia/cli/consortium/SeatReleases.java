@@ -2,6 +2,7 @@ package org.zinnia.cli.consortium;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientRuntime;
@@ -55,9 +56,11 @@ public final class SeatReleases {
     return findSeats(releases -> releases.running().protocolVersion() == protocolVersion);
   }
 
-  /** Returns whether more seats than the fault bound run {@code protocolVersion}. */
-  public boolean hasCorrectSeat(int protocolVersion) {
-    return findRunningSeats(protocolVersion).size() > Thresholds.getFaultBound(committee.getSize());
+  /** Returns whether more seats than the fault bound run one of those protocol versions. */
+  public boolean hasCorrectSeat(IntPredicate isProtocolVersion) {
+    return findSeats(releases -> isProtocolVersion.test(releases.running().protocolVersion()))
+            .size()
+        > Thresholds.getFaultBound(committee.getSize());
   }
 
   /** Returns whether a quorum runs {@code protocolVersion} and accepts writes. */

@@ -282,6 +282,7 @@ public final class NodeCommand extends BaseCommand {
                 NodeConfig.read(
                     node.file, isObserver ? Map.of("replica_key_files", List.of()) : Map.of());
             GenesisCommand.requireApprovals(config.genesisFile());
+            NodeLayout.requireOwnChain(config);
             NodeKeys.read(config);
             return config;
           });

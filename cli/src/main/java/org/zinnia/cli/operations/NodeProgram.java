@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.zinnia.cli.consortium.SeatReleases;
 import org.zinnia.cli.option.GenesisOption;
 import org.zinnia.client.ClientRuntime;
@@ -16,7 +17,6 @@ import org.zinnia.node.runner.NodeLayout;
 import org.zinnia.node.upgrade.NodeSupervisor;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
-import org.zinnia.protocol.release.Release;
 
 /** {@code zinnia node start}, in this process and in that of another release. */
 record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
@@ -34,11 +34,11 @@ record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
   }
 
   @Override
-  public boolean hasSwitchedSeats() throws IOException {
+  public boolean hasSeatsRunning(IntPredicate isProtocolVersion) throws IOException {
     EpochHistory history =
         NodeLayout.readTrustedHistory(config, Documents.readAnchor(config.genesisFile()));
     try (ClientRuntime runtime = GenesisOption.connectRuntime(history)) {
-      return SeatReleases.surveySeats(runtime).hasCorrectSeat(Release.CURRENT.protocolVersion());
+      return SeatReleases.surveySeats(runtime).hasCorrectSeat(isProtocolVersion);
     } catch (UnavailableException _) {
       return false;
     }

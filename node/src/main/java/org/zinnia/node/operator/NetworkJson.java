@@ -27,7 +27,7 @@ final class NetworkJson {
     if (!isExplained && !versions.isEmpty()) {
       status.put(
           "reason",
-          "%s; banks %s are refused because their peer protocol is not version %d"
+          "%s Banks %s are refused because their peer protocol is not version %d."
               .formatted(
                   status.get("reason").asString(),
                   versions.keySet(),

@@ -145,6 +145,12 @@ public final class NodeLayout {
     return NodeStorage.loadTrustState(config, anchor).getHistory();
   }
 
+  /** Refuses a genesis of another chain than the node's directories. It takes no lock. */
+  public static void requireOwnChain(NodeConfig config) throws IOException {
+    EpochHistory anchor = Documents.readAnchor(config.genesisFile());
+    NodeStorage.requireOwnChain(config, anchor);
+  }
+
   public static boolean hasEntries(Path directory) throws IOException {
     return !listEntries(directory).isEmpty();
   }

@@ -84,13 +84,23 @@ record NodeStorage(FileChainStore chainStore, FileSignerStore signerStore, Path 
 
   /** Takes no lock, because the file is replaced atomically. */
   static TrustState loadTrustState(NodeConfig config, EpochHistory anchor) throws IOException {
+    requireOwnChain(config, anchor);
+    return loadTrustState(config.signerDirectory().resolve(TRUST_FILE_NAME), anchor);
+  }
+
+  static void requireOwnChain(NodeConfig config, EpochHistory anchor) throws IOException {
+    DataDirectory data = new DataDirectory(config.dataDirectory());
+    InvalidDataException.require(
+        Files.notExists(data.getFormatFile()) || data.readChainId().equals(anchor.getChainId()),
+        "data_directory %s is of another chain, but the genesis is chain %s",
+        config.dataDirectory(),
+        anchor.getChainId().toHex());
     Path trustFile = config.signerDirectory().resolve(TRUST_FILE_NAME);
     InvalidDataException.require(
         !TrustFile.isOfAnotherChain(anchor, trustFile),
         "%s is of another chain, but the genesis is chain %s",
         trustFile,
         anchor.getChainId().toHex());
-    return loadTrustState(trustFile, anchor);
   }
 
   private static TrustState loadTrustState(Path trustFile, EpochHistory anchor) throws IOException {

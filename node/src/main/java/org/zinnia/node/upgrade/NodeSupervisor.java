@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +46,8 @@ public final class NodeSupervisor implements AutoCloseable {
     /** Returns the command that runs the release in {@code directory} as a {@link ChildProcess}. */
     List<String> createChildCommand(Path directory);
 
-    /** Returns whether more seats than the fault bound run this release's protocol version. */
-    default boolean hasSwitchedSeats() throws IOException {
+    /** Returns whether more seats than the fault bound run one of those protocol versions. */
+    default boolean hasSeatsRunning(IntPredicate isProtocolVersion) throws IOException {
       return false;
     }
 
@@ -77,10 +78,17 @@ public final class NodeSupervisor implements AutoCloseable {
    */
   public synchronized void startNode() throws IOException {
     InstalledRelease active = files.readActive();
-    if (active == null && Files.exists(files.getActiveFile()) && !program.hasSwitchedSeats()) {
+    if (active == null && Files.exists(files.getActiveFile()) && !hasSwitchedSeats()) {
       throw new ReleaseMismatchException(
           "%s is damaged, and the node reaches at most a third of the seats under release %s. Delete that file if the node last ran this protocol version"
               .formatted(files.getActiveFile(), own.release()));
+    }
+    if (active == null
+        && program.hasSeatsRunning(version -> version < own.release().protocolVersion())
+        && !hasSwitchedSeats()) {
+      throw new ReleaseMismatchException(
+          "this is release %s, but the seats still run an earlier protocol version. Start their release, and run `zinnia node stage %s`"
+              .formatted(own.release(), own.directory()));
     }
     if (active != null && isLater(active)) {
       startSuccessor(active, launchActiveRelease(active));
@@ -179,6 +187,10 @@ public final class NodeSupervisor implements AutoCloseable {
     }
   }
 
+  private boolean hasSwitchedSeats() throws IOException {
+    return program.hasSeatsRunning(version -> version == own.release().protocolVersion());
+  }
+
   private boolean isLater(InstalledRelease other) {
     return other.release().protocolVersion() > own.release().protocolVersion();
   }
@@ -189,8 +201,7 @@ public final class NodeSupervisor implements AutoCloseable {
    */
   private void requireApproval(InstalledRelease active) throws IOException {
     Integer approvedVersion = files.readApprovedVersion();
-    if (!Objects.equals(approvedVersion, own.release().protocolVersion())
-        && !program.hasSwitchedSeats()) {
+    if (!Objects.equals(approvedVersion, own.release().protocolVersion()) && !hasSwitchedSeats()) {
       throw new ReleaseMismatchException(
           "this is release %s, which the node has no approval for, and it reaches at most a third of the seats under that protocol version. Start release %s from %s, and run `zinnia node stage %s`"
               .formatted(own.release(), active.release(), active.directory(), own.directory()));
