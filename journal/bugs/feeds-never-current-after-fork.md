@@ -40,4 +40,16 @@ The copy shows the races, and not the pause. The earlier case of an excluded ban
 
 **Tests.** `FeedThrottleTest`, and in `FeedRaceTest`: `leavesASlowReplicaAtWhichItIsAloneAndDoesNotReturnToCatchUp` and `racesANearReplicaAgainBeforeItHasTriedAllFarOnes`.
 
+## The next run on 31 machines
+
+**It failed the feed check too,** on slower hosts: they withheld 1.3 cores instead of 1.0, and the backlog took 37 s instead of 32. That left 33 s of load. The feeds of banks 0, 1 and 30 were never current, and four more only at the end of the load. The other 24 were current after 43 to 68 s. The log kept its rate.
+
+| Feed | What happened | Verdict |
+|---|---|---|
+| 30 | It was still in its 1,100 displaced blocks after 34 s at replica 0, which had 0.8 idle cores and 2.7 withheld. The other near replicas had as many feeds, so it raced none until the load had ended. | A bug |
+| 0, with 48% of the transfers | Its load shard shares that machine. It had confirmed height 3,088 of about 4,230 at the end, 48 s after the backlog. On a quiet host it needed 25 s. | A rate |
+| 1, with 37% | It needs about 0.9 GB, and 65 Mbit/s to follow the log. It got about 100 Mbit/s from a replica 70 ms away, and 200 after the load. To be current in 33 s it needs 285. | A rate; no run has met it |
+
+The feeds took 67 core-seconds of a replica, against 53 before, while other threads took about 7% more. The likely cause is the probes: a busy replica read blocks for each one before it reported its count. So a request now has `catching_up_feed_limit`, and a busy replica refuses at once. And a feed below 60 blocks a second races one busy replica in each round, which must be twice as fast. The test is `FeedRaceTest.leavesAReplicaAtWhichItHardlyGainsForABusyOneThatIsTwiceAsFast`.
+
 **Cost.** Receipts must be late before the pause begins. A feed that leaves its own replica is stale until that has audited the same events. A race costs another replica about 2 s of a catch-up.

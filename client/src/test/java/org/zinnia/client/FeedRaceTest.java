@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.feed.FeedMode;
 import org.zinnia.client.feed.FeedTracker;
@@ -56,14 +57,27 @@ class FeedRaceTest {
   }
 
   @Test
-  void staysIfTheOthersHaveAsManyFeeds() throws Exception {
-    setLoad(1, 2, 100);
+  void staysInAShortCatchUpIfTheOthersHaveAsManyFeeds() throws Exception {
+    setLoad(1, 2, 60);
     setLoad(2, 2, 20);
 
     readBacklog(List.of(1, 2));
 
     assertThat(batches).allMatch(batch -> batch.replicaBank() == 1);
     assertThat(replicas.callCount).isBetween(2, 6);
+    assertThat(replicas.lastRequest.getCatchingUpFeedLimit()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 2", "240, 1"})
+  void leavesAReplicaAtWhichItHardlyGainsForABusyOneThatIsTwiceAsFast(
+      long otherIntervalMillis, int expectedBank) throws Exception {
+    setLoad(1, 2, 400);
+    setLoad(2, 3, otherIntervalMillis);
+
+    readBacklog(List.of(1, 2));
+
+    assertThat(batches).map(EventFeed.Batch::replicaBank).isSorted().endsWith(expectedBank);
   }
 
   @Test

@@ -52,6 +52,7 @@ class MockFeedTransport implements FeedTransport {
   long pollMillis = 100;
   long wallTimeMillis;
   int callCount;
+  Wire.WatchEventsRequest lastRequest;
   boolean answersReceipts;
   boolean hasCulprits = true;
 
@@ -75,6 +76,7 @@ class MockFeedTransport implements FeedTransport {
   @Override
   public Call startCall(int bank, Wire.WatchEventsRequest request) {
     boolean isSilent = silentCallIndexes.contains(callCount++);
+    lastRequest = request;
     onCall.accept(bank, request.getCursor());
     MockCall call = new MockCall(bank, request.getCursor(), isSilent);
     openCalls.add(call);

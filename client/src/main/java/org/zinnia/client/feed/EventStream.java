@@ -91,12 +91,23 @@ public final class EventStream implements AutoCloseable {
 
   private long totalWaitMillis;
   private long eventCount;
+  private long passedBlockCount;
   private int catchingUpFeedCount;
 
   private record BacklogSample(long timeMillis, long totalWaitMillis, long blockCount) {}
 
   public EventStream(
       FeedTransport transport, int replicaBank, Wire.EventCursor position, FeedMode mode) {
+    this(transport, replicaBank, position, mode, 0);
+  }
+
+  /** {@code feedLimit} is the request's {@code catching_up_feed_limit}. */
+  EventStream(
+      FeedTransport transport,
+      int replicaBank,
+      Wire.EventCursor position,
+      FeedMode mode,
+      int feedLimit) {
     this.transport = transport;
     this.replicaBank = replicaBank;
     epoch = transport.getHistory().getEpoch();
@@ -118,6 +129,7 @@ public final class EventStream implements AutoCloseable {
                 .setWithPackedResults(true)
                 .setWithCompactBatches(true)
                 .setWithWithdrawalHeight(true)
+                .setCatchingUpFeedLimit(feedLimit)
                 .build());
     pipeline = new BatchPipeline(call, transport.getWorkers());
   }
@@ -188,6 +200,11 @@ public final class EventStream implements AutoCloseable {
   /** Returns how many events and reversals have been verified. */
   long getEventCount() {
     return eventCount;
+  }
+
+  /** Returns how many displaced and committed blocks the verified batches have passed. */
+  long getPassedBlockCount() {
+    return passedBlockCount;
   }
 
   /** Returns how long the reader has waited for the batches that have arrived. */
@@ -353,6 +370,7 @@ public final class EventStream implements AutoCloseable {
     replicaHeight = batch.getView().getHeight();
     isDegraded = batch.getView().getDegraded();
     Wire.EventCursor position = verified.position();
+    passedBlockCount += verified.reversedBlockCount() + Math.max(0, position.getHeight() - height);
     height = position.getHeight();
     hasMoreBlocks = batch.getHasMoreBlocks();
     isNearTip = height + TIP_BLOCK_COUNT >= replicaHeight;

@@ -11,8 +11,8 @@ import org.zinnia.client.grpc.Wire;
 /**
  * Finds a faster replica for a feed that catches up. After a fork, all excluded banks of a region
  * otherwise share their nearest replica, and a feed on a slow machine does not gain on the log. A
- * candidate must have fewer feeds that catch up, or no other. Its count is only a claim, so
- * verified events decide. Not thread-safe.
+ * candidate must have fewer feeds that catch up, or no other, unless the feed hardly gains. Its
+ * count is only a claim, so verified events decide. Not thread-safe.
  */
 final class ReplicaRace implements AutoCloseable {
   /** How long the feed measures its own stream before a round. */
@@ -42,10 +42,17 @@ final class ReplicaRace implements AutoCloseable {
   /** A move costs the batches in flight, and the results trees that the feeds have shared. */
   private static final double MINIMUM_SPEEDUP = 1.3;
 
-  /** The bank's own replica must audit what another one has supplied. */
-  private static final double MINIMUM_OWN_SPEEDUP = 2;
+  /** For a move that the bank's own replica must audit, or that slows other feeds down. */
+  private static final double MINIMUM_COSTLY_SPEEDUP = 2;
 
-  private record Sample(long timeMillis, long waitMillis, long eventCount, long probeEventCount) {}
+  /** Three times the log's rate under load. A slower feed races one busy replica in each round. */
+  private static final int SLOW_BLOCKS_PER_SECOND = 60;
+
+  private record Progress(long timeMillis, long waitMillis, long blockCount) {}
+
+  private record Sample(long timeMillis, long eventCount, long probeEventCount) {}
+
+  private record Candidate(int bank, boolean mayBeBusy) {}
 
   private final FeedTransport transport;
   private final Supplier<List<Integer>> listBanks;
@@ -53,11 +60,17 @@ final class ReplicaRace implements AutoCloseable {
   private final FeedMode mode;
 
   /** The replicas that remain in the current round. */
-  private final Queue<Integer> candidates = new ArrayDeque<>();
+  private final Queue<Candidate> candidates = new ArrayDeque<>();
 
   private @Nullable EventStream probe;
 
-  /** The start of the current measurement. With a probe, it is null until its warm-up has ended. */
+  /** That of {@link #probe}. */
+  private boolean mayBeBusy;
+
+  /** The start of the measurement between two rounds. */
+  private @Nullable Progress progress;
+
+  /** Null until the probe's warm-up has ended. */
   private @Nullable Sample start;
 
   /** Null until the probe's first batch. */
@@ -100,7 +113,10 @@ final class ReplicaRace implements AutoCloseable {
     if (candidates.isEmpty()) {
       pollNextRound(current, nowMillis);
     } else {
-      probe = new EventStream(transport, candidates.remove(), position, mode);
+      Candidate candidate = candidates.remove();
+      mayBeBusy = candidate.mayBeBusy;
+      int feedLimit = mayBeBusy ? 0 : computeFeedLimit(current);
+      probe = new EventStream(transport, candidate.bank, position, mode, feedLimit);
     }
     return null;
   }
@@ -114,6 +130,7 @@ final class ReplicaRace implements AutoCloseable {
 
   private void endRound() {
     candidates.clear();
+    progress = null;
     endRace();
   }
 
@@ -127,20 +144,23 @@ final class ReplicaRace implements AutoCloseable {
   }
 
   private void pollNextRound(EventStream current, long nowMillis) {
-    Sample end = new Sample(nowMillis, current.getTotalWaitMillis(), 0, 0);
-    if (start == null) {
-      start = end;
-    } else if (nowMillis >= Math.max(start.timeMillis + SAMPLE_MILLIS, nextRoundMillis)) {
+    Progress first = progress;
+    Progress last =
+        new Progress(nowMillis, current.getTotalWaitMillis(), current.getPassedBlockCount());
+    if (first == null) {
+      progress = last;
+    } else if (nowMillis >= Math.max(first.timeMillis + SAMPLE_MILLIS, nextRoundMillis)) {
+      progress = null;
+      long elapsedMillis = nowMillis - first.timeMillis;
       // Another replica cannot help a reader that is the slow part.
-      boolean hasWaited = 2 * (end.waitMillis - start.waitMillis) >= nowMillis - start.timeMillis;
-      start = null;
-      if (hasWaited) {
-        startRound(current, nowMillis);
+      if (2 * (last.waitMillis - first.waitMillis) >= elapsedMillis) {
+        long blocksPerSecond = 1_000 * (last.blockCount - first.blockCount) / elapsedMillis;
+        startRound(current, blocksPerSecond < SLOW_BLOCKS_PER_SECOND, nowMillis);
       }
     }
   }
 
-  private void startRound(EventStream current, long nowMillis) {
+  private void startRound(EventStream current, boolean isSlow, long nowMillis) {
     long catchUpMillis = nowMillis - catchUpStartMillis;
     List<Integer> banks =
         listBanks.get().stream()
@@ -149,12 +169,22 @@ final class ReplicaRace implements AutoCloseable {
                 bank -> catchUpMillis >= LONG_CATCH_UP_MILLIS || isEarlyCandidate(bank, current))
             .toList();
     int nearCount = Math.min(banks.size(), NEAR_CANDIDATE_COUNT);
-    candidates.addAll(banks.subList(0, nearCount));
-    if (banks.size() > nearCount) {
-      candidates.add(banks.get(nearCount + roundCount++ % (banks.size() - nearCount)));
+    banks.subList(0, nearCount).forEach(bank -> candidates.add(new Candidate(bank, false)));
+    if (isSlow && catchUpMillis >= LONG_CATCH_UP_MILLIS && nearCount > 0) {
+      candidates.add(new Candidate(banks.get(roundCount % nearCount), true));
     }
+    if (banks.size() > nearCount) {
+      candidates.add(
+          new Candidate(banks.get(nearCount + roundCount % (banks.size() - nearCount)), false));
+    }
+    roundCount++;
     nextRoundMillis =
         nowMillis + Math.max(MINIMUM_ROUND_INTERVAL_MILLIS, catchUpMillis / ROUND_INTERVAL_DIVISOR);
+  }
+
+  /** Returns the number of other feeds from which a candidate is busy. */
+  private static int computeFeedLimit(EventStream current) {
+    return Math.max(1, current.getCatchingUpFeedCount() - 1);
   }
 
   /** One TCP connection carries about 2 MB in a round trip, so a far replica limits a busy feed. */
@@ -177,21 +207,22 @@ final class ReplicaRace implements AutoCloseable {
       return null;
     }
     if (candidate.isSilent()
-        || candidate.getCatchingUpFeedCount() >= Math.max(2, current.getCatchingUpFeedCount())) {
+        || (!mayBeBusy && candidate.getCatchingUpFeedCount() > computeFeedLimit(current))) {
       endRace();
       return null;
     }
     if (warmUpEndMillis == null || nowMillis < warmUpEndMillis) {
       return null;
     }
-    Sample end = new Sample(nowMillis, 0, current.getEventCount(), candidate.getEventCount());
+    Sample end = new Sample(nowMillis, current.getEventCount(), candidate.getEventCount());
     Sample first = start == null ? end : start;
     start = first;
     if (nowMillis < first.timeMillis + RACE_MILLIS) {
       return null;
     }
     endRace();
-    double speedup = current.getReplicaBank() == ownBank ? MINIMUM_OWN_SPEEDUP : MINIMUM_SPEEDUP;
+    double speedup =
+        mayBeBusy || current.getReplicaBank() == ownBank ? MINIMUM_COSTLY_SPEEDUP : MINIMUM_SPEEDUP;
     return end.probeEventCount - first.probeEventCount
             > speedup * (end.eventCount - first.eventCount)
         ? candidate.getReplicaBank()

@@ -112,6 +112,14 @@ public final class EventStreams implements ReplicaListener, AutoCloseable {
       Wire.WatchEventsRequest request,
       Principal principal,
       ServerCallStreamObserver<Wire.EventBatch> responses) {
+    int feedCount = catchingUpStreams.size();
+    if (request.getCatchingUpFeedLimit() > 0 && feedCount >= request.getCatchingUpFeedLimit()) {
+      throw Status.RESOURCE_EXHAUSTED
+          .withDescription(
+              "%d feeds catch up, and catching_up_feed_limit is %d"
+                  .formatted(feedCount, request.getCatchingUpFeedLimit()))
+          .asRuntimeException();
+    }
     FeedSession session = new FeedSession(source, request, principal, getNowMillis());
     EventStream stream =
         new EventStream(session, principal, responses, request.getWithCompactBatches());

@@ -127,6 +127,10 @@ class EventStreamsTest {
       counts.add(calls.getLast().lastBatch.getCatchingUpFeedCount());
     }
     assertThat(counts).containsExactly(1, 0, 3);
+    var limited =
+        Wire.WatchEventsRequest.newBuilder().setFormatVersion(4).setCatchingUpFeedLimit(3);
+    assertThatThrownBy(() -> streams.openStream(limited.build(), principal, new TestCall()))
+        .hasMessageContaining("3 feeds catch up");
 
     TestCall call = calls.getFirst();
     call.staysReady = true;
