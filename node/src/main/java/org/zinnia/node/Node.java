@@ -70,13 +70,27 @@ public final class Node implements AutoCloseable {
 
   /** Returns when the replica is loaded and every listener is bound. Never creates state. */
   public static Node start(NodeConfig config, NodeHooks hooks) throws IOException {
+    return start(config, hooks, /* isHeapChecked= */ true);
+  }
+
+  /**
+   * Like {@link #start}, for the successor of another release, which has run this state with this
+   * heap. It only logs a heap that is too small: all nodes switch at once, and none can go back.
+   */
+  public static Node startSuccessor(NodeConfig config, NodeHooks hooks) throws IOException {
+    return start(config, hooks, /* isHeapChecked= */ false);
+  }
+
+  private static Node start(NodeConfig config, NodeHooks hooks, boolean isHeapChecked)
+      throws IOException {
     VerifierTables tables = new VerifierTables();
     EpochHistory anchor =
         NodeLayout.completeAnchor(
             config, Documents.readAnchor(config.genesisFile(), tables.getVerifier()));
     NodeKeys keys = NodeKeys.read(config);
     LibraryPreloader.awaitNetwork();
-    HeapMonitor heapMonitor = new HeapMonitor(config.dataDirectory(), anchor.getGenesis(), tables);
+    HeapMonitor heapMonitor =
+        new HeapMonitor(config.dataDirectory(), anchor.getGenesis(), tables, isHeapChecked);
     NodeThreads threads = NodeThreads.create(config.workerThreads());
     Node node =
         new Node(threads, new ReplicaRunner(config, hooks, keys, anchor, threads), heapMonitor);

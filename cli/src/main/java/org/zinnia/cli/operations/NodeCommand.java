@@ -222,7 +222,8 @@ public final class NodeCommand extends BaseCommand {
       }
       NodeConfig config = getCurrentConfig();
       NodeSupervisor supervisor =
-          new NodeSupervisor(config, node.file, new NodeProgram(config, node.file, isObserver));
+          new NodeSupervisor(
+              config, node.file, new NodeProgram(config, node.file, isObserver, isChild));
       startNode(supervisor);
       printResult(
           createObject()

@@ -19,7 +19,7 @@ import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.epoch.EpochHistory;
 
 /** {@code zinnia node start}, in this process and in that of another release. */
-record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
+record NodeProgram(NodeConfig config, Path configFile, boolean isObserver, boolean isChild)
     implements NodeSupervisor.Program {
   /** Makes the command a {@link ChildProcess}. */
   static final String CHILD_OPTION = "--child";
@@ -30,7 +30,9 @@ record NodeProgram(NodeConfig config, Path configFile, boolean isObserver)
 
   @Override
   public Node startNode() throws IOException {
-    return Node.start(config, NodeHooks.NONE);
+    return isChild
+        ? Node.startSuccessor(config, NodeHooks.NONE)
+        : Node.start(config, NodeHooks.NONE);
   }
 
   @Override

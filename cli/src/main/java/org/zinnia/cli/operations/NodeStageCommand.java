@@ -86,7 +86,8 @@ final class NodeStageCommand extends BaseCommand {
         Files.isExecutable(launcher), "nothing is staged: %s is not executable", launcher);
     printProgress("Testing " + realDirectory + " with this configuration and a temporary chain.");
     List<String> command =
-        new NodeProgram(config, node.file, false).createChildCommand(realDirectory);
+        new NodeProgram(config, node.file, /* isObserver= */ false, /* isChild= */ false)
+            .createChildCommand(realDirectory);
     try (ChildProcess child = ChildProcess.launchForCheck(command, this::printProgress)) {
       return child.requestCheck().get(timeoutSeconds, TimeUnit.SECONDS);
     } catch (ExecutionException exception) {

@@ -34,6 +34,7 @@ public final class HeapMonitor implements AutoCloseable {
   private final StateMemory memory = StateMemory.getInstance();
   private final OverflowFiles files;
   private final VerifierTables tables;
+  private final boolean isHeapChecked;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("zinnia-heap").daemon().factory());
@@ -44,11 +45,16 @@ public final class HeapMonitor implements AutoCloseable {
   private long reportedOverflowBytes;
   private long nextWarningMillis = Long.MIN_VALUE;
 
-  /** Throws {@link HeapTooSmallException} if the accounts of {@code genesis} do not fit. */
-  public HeapMonitor(Path dataDirectory, Genesis genesis, VerifierTables tables) {
+  /**
+   * With {@code isHeapChecked}, throws like {@link #requireHeap} for the accounts of {@code
+   * genesis}.
+   */
+  public HeapMonitor(
+      Path dataDirectory, Genesis genesis, VerifierTables tables, boolean isHeapChecked) {
+    this.isHeapChecked = isHeapChecked;
     this.tables = tables;
     stateSize = LedgerSnapshot.estimateGenesisSize(genesis);
-    requireHeap(stateSize);
+    checkHeap();
     HeapBudget.setStateSize(stateSize);
     files = new OverflowFiles(dataDirectory);
     memory.setOverflowStore(files, () -> HeapBudget.getCurrent().getStateLimitBytes());
@@ -62,10 +68,10 @@ public final class HeapMonitor implements AutoCloseable {
     }
   }
 
-  /** Call this once the replica is loaded. Throws like {@link #requireHeap}. */
+  /** Call this once the replica is loaded. Throws like the constructor. */
   public void startChecks(Supplier<ChainHead> headSource) {
     updateBudget(headSource.get());
-    requireHeap(stateSize);
+    checkHeap();
     var _ =
         executor.scheduleWithFixedDelay(
             () -> {
@@ -87,6 +93,12 @@ public final class HeapMonitor implements AutoCloseable {
   public void close() {
     executor.shutdownNow();
     memory.removeOverflowStore(files);
+  }
+
+  private void checkHeap() {
+    if (isHeapChecked) {
+      requireHeap(stateSize);
+    }
   }
 
   private void updateBudget(ChainHead head) {
@@ -115,7 +127,7 @@ public final class HeapMonitor implements AutoCloseable {
     } else {
       LOG.atError()
           .addKeyValue("reason", HeapTooSmallException.describeShortage(budget))
-          .log("the state has outgrown the heap, and the next start will be refused");
+          .log("the state has outgrown the heap, so a start can be refused");
     }
   }
 

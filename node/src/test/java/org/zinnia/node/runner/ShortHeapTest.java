@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
+import org.zinnia.node.Node;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
@@ -34,12 +35,23 @@ class ShortHeapTest {
     try (var cluster = new TestCluster(directory, createNetwork(1_000_000_000))) {
       assertThatThrownBy(() -> cluster.startNode(0, Map.of(), NodeHooks.NONE))
           .isInstanceOf(HeapTooSmallException.class)
-          .hasMessageContaining("-Xmx8207m");
+          .hasMessageContaining("-Xmx7516m");
     }
   }
 
   @Test
   void holdsMoreCopiesOfTheStateThanFitTheHeap() throws IOException, InterruptedException {
+    assertThat(runInLeastHeap(StateCopier.class)).contains("copy_count=8 root_count=1");
+  }
+
+  @Test
+  void takesOverFromAnotherReleaseWithAHeapThatAStartRefuses()
+      throws IOException, InterruptedException {
+    assertThat(runInLeastHeap(Successor.class)).contains("start refused", "successor active");
+  }
+
+  /** Returns the output of a process that has ended normally. */
+  private String runInLeastHeap(Class<?> program) throws IOException, InterruptedException {
     Path output = directory.resolve("process.out");
     Process process =
         new ProcessBuilder(
@@ -48,18 +60,34 @@ class ShortHeapTest {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
                 System.getProperty("java.class.path"),
-                StateCopier.class.getName(),
+                program.getName(),
                 directory.toString())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
     try {
-      int exitCode = process.waitFor();
-
-      assertThat(Files.readString(output)).contains("copy_count=8 root_count=1");
-      assertThat(exitCode).isZero();
+      assertThat(process.waitFor()).as(Files.readString(output)).isZero();
+      return Files.readString(output);
     } finally {
       process.destroyForcibly();
+    }
+  }
+
+  static final class Successor {
+    private Successor() {}
+
+    static void main(String[] arguments) throws IOException {
+      try (var cluster = new TestCluster(Path.of(arguments[0]), createNetwork(12_000_000))) {
+        assertThatThrownBy(() -> cluster.startNode(0, Map.of(), NodeHooks.NONE))
+            .isInstanceOf(HeapTooSmallException.class);
+        System.out.println("start refused");
+        try (Node node = Node.startSuccessor(cluster.readConfig(0), NodeHooks.NONE)) {
+          TestNetwork.waitUntil(
+              "a checkpoint", () -> node.getHost().getHead().checkpoint() != null);
+          System.out.println("successor active");
+        }
+      }
+      System.exit(0);
     }
   }
 
@@ -70,7 +98,7 @@ class ShortHeapTest {
     static void main(String[] arguments) {
       Genesis genesis = createNetwork(4_000_000).genesis();
       var verifier = new CertificateVerifier(genesis.computeChainId(), LibraryVerifier.INSTANCE);
-      try (var _ = new HeapMonitor(Path.of(arguments[0]), genesis, new VerifierTables())) {
+      try (var _ = new HeapMonitor(Path.of(arguments[0]), genesis, new VerifierTables(), true)) {
         List<LedgerSnapshot> copies = new ArrayList<>();
         copies.add(Ledger.fromGenesis(genesis, verifier).takeSnapshot());
         while (copies.size() < 8) {

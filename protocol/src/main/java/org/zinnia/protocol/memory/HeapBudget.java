@@ -20,6 +20,8 @@ public final class HeapBudget {
   /** What a node needs beside its state, if no share is above its minimum and few are full. */
   private static final long PROCESS_BYTES = 192 << 20;
 
+  private static final long IDLE_PROCESS_BYTES = 64 << 20;
+
   /** What a second ledger needs for its registries, and for the index runs that it prepares. */
   private static final long SECOND_LEDGER_BYTES = 96 << 20;
 
@@ -96,9 +98,13 @@ public final class HeapBudget {
             - Math.min(state.balanceBytes(), getBytes(HeapShare.STATE_COPIES)));
   }
 
-  /** Returns the least heap with which a node starts: it then holds under half of the balances. */
+  /**
+   * Returns the least heap with which a node starts. That holds under half of the balances, and the
+   * tables of a single snapshot, which are a quarter of {@link StateSize#otherBytes}.
+   */
   public long getRequiredHeapBytes() {
-    return Math.max(MINIMUM_HEAP_BYTES, PROCESS_BYTES + state.getLedgerBytes() / 2);
+    long fixedBytes = Math.max(PROCESS_BYTES, IDLE_PROCESS_BYTES + state.otherBytes() / 4);
+    return Math.max(MINIMUM_HEAP_BYTES, fixedBytes + state.balanceBytes() / 2);
   }
 
   public boolean isSufficient() {

@@ -58,4 +58,11 @@ class HeapBudgetTest {
     assertThat(createBudget(256, accountCount).getRequiredHeapBytes())
         .isLessThanOrEqualTo(heapBytes);
   }
+
+  /** Each of these accounts has its own page, which took about 290 bytes in release 0.4.0. */
+  @Test
+  void acceptsTheLeastHeapForSparseAccounts() {
+    assertThat(new HeapBudget(224 << 20, new StateSize(0, 1_048L * 500_000)).isSufficient())
+        .isTrue();
+  }
 }
