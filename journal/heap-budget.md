@@ -37,7 +37,7 @@ Not in the sum: the gateway API's incomplete requests and unread responses, whic
 | **Count the arrays where they are allocated, and put further pages into mapped files** | Chosen. It is one place, `AccountPage.storeBalances`, for all the copies above. |
 | The same in direct memory | It would take the memory that the operator has withheld by `-Xmx`, and share a limit with the sockets. |
 
-Only the collector knows when an array is free, so `StateMemory` keeps a phantom reference for each 256 KiB. The count includes garbage, so `HeapMonitor` requests a collection near the limit, for at most a fifth of the time. A page in a file has no undo log, and is copied after each snapshot. It returns to the heap with the first such copy that finds room. The files have 4 MiB and no name, and the collector unmaps them. If one cannot be written, the page goes to the heap.
+Only the collector knows when an array is free, so `StateMemory` keeps a phantom reference for each 256 KiB. The count includes garbage, so `HeapMonitor` requests a collection near the limit, for at most a fifth of the time. A page in a file has no undo log, and is copied after each snapshot. It returns to the heap with the first such copy that finds room. The files have 4 MiB and no name. `SlotAllocator` reuses the slots of collected pages, and leaves an empty file to the collector. If one cannot be written, the page goes to the heap.
 
 The steady path gains one null check for each read or write of a balance, and one copy of 4 KiB when a page's log is full. It was not timed apart, because the machine was overloaded.
 

@@ -1,8 +1,8 @@
 package org.zinnia.ledger.state;
 
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,7 +56,7 @@ public final class AccountPage {
   private long[] balances;
 
   /** Replaces {@link #balances} if the heap had no room. No other page shares it. */
-  private @Nullable LongBuffer overflowBalances;
+  private @Nullable ByteBuffer overflowBalances;
 
   /** Where this version of {@link #balances} ends in their undo log, and its number. */
   private int logPosition = BalanceArrays.NEWEST;
@@ -149,7 +149,7 @@ public final class AccountPage {
       return sparse.getBalance(slot);
     }
     return overflowBalances != null
-        ? overflowBalances.get(slot)
+        ? overflowBalances.getLong(slot * Long.BYTES)
         : BalanceArrays.getBalance(balances, logPosition, slot);
   }
 
@@ -277,7 +277,13 @@ public final class AccountPage {
     if (sparse != null) {
       sparse.copyBalances(values);
     } else if (overflowBalances != null) {
-      overflowBalances.get(0, values);
+      ByteBuffer buffer = overflowBalances;
+      try {
+        buffer.asLongBuffer().get(0, values);
+      } finally {
+        // The view does not keep the buffer's slot from being reused.
+        Reference.reachabilityFence(buffer);
+      }
     } else {
       BalanceArrays.copyBalances(balances, logPosition, values);
     }
@@ -292,7 +298,12 @@ public final class AccountPage {
       overflowBalances = null;
       balances = memory.trackObject(BalanceArrays.createArrayWithLog(values), HEAP_BYTES);
     } else {
-      overflowBalances = overflow.order(ByteOrder.nativeOrder()).asLongBuffer().put(0, values);
+      try {
+        overflow.order(ByteOrder.nativeOrder()).asLongBuffer().put(0, values);
+      } finally {
+        Reference.reachabilityFence(overflow);
+      }
+      overflowBalances = overflow;
       balances = NO_BALANCES;
     }
   }
@@ -363,7 +374,7 @@ public final class AccountPage {
     if (sparse != null) {
       sparse.setBalance(slot, balance);
     } else if (overflowBalances != null) {
-      overflowBalances.put(slot, balance);
+      overflowBalances.putLong(slot * Long.BYTES, balance);
     } else if (!BalanceArrays.trySetBalance(balances, slot, balance)) {
       storeBalances(copyBalances(CHUNK_BALANCES.get()));
       setBalance(slot, balance);

@@ -78,6 +78,7 @@ public final class HeapMonitor implements AutoCloseable {
               updateBudget(headSource.get());
               reportShortage();
               collectGarbage();
+              files.releaseUnusedFiles();
             },
             0,
             CHECK_INTERVAL_MILLIS,

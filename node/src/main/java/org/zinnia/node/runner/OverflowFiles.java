@@ -11,20 +11,26 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.memory.StateMemory;
+import org.zinnia.protocol.receipt.AccountProof;
 
 /**
  * Maps files that have no name, so the kernel can evict their pages, and frees their space with the
  * mapping or the process. Nothing in them must be durable.
  */
 final class OverflowFiles implements StateMemory.OverflowStore {
-  /** One buffer keeps its whole file, and a process has at most 65,530 mappings by default. */
+  /** A process has at most 65,530 mappings by default. */
   private static final int FILE_BYTES = 4 << 20;
 
+  private static final int PAGE_BYTES = AccountProof.Page.SIZE * Long.BYTES;
   private static final long RETRY_DELAY_MILLIS = 1_000;
   private static final ThrottledLog LOG = new ThrottledLog(OverflowFiles.class);
 
   private final Path directory;
-  private ByteBuffer mapping = ByteBuffer.allocate(0);
+  private final SlotAllocator pages = new SlotAllocator(PAGE_BYTES, () -> mapFile(FILE_BYTES));
+
+  /** For the chunks of a download or of a save, which become garbage together. */
+  private ByteBuffer chunks = ByteBuffer.allocate(0);
+
   private long nextAttemptMillis = Long.MIN_VALUE;
   private long allocatedBytes;
 
@@ -32,25 +38,39 @@ final class OverflowFiles implements StateMemory.OverflowStore {
     this.directory = directory;
   }
 
-  /** Returns the sum of all files so far. */
+  /** Returns the sum of all buffers so far. */
   synchronized long getAllocatedBytes() {
     return allocatedBytes;
   }
 
   @Override
   public synchronized @Nullable ByteBuffer allocateBuffer(int byteCount) {
-    int alignedCount = Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES;
-    if (mapping.remaining() < alignedCount && !tryMapFile(Math.max(FILE_BYTES, alignedCount))) {
-      return null;
-    }
-    ByteBuffer buffer = mapping.slice(mapping.position(), byteCount);
-    mapping.position(mapping.position() + alignedCount);
+    ByteBuffer buffer = byteCount == PAGE_BYTES ? pages.allocateSlot() : allocateChunk(byteCount);
+    allocatedBytes += buffer == null ? 0 : byteCount;
     return buffer;
   }
 
-  private boolean tryMapFile(int byteCount) {
+  /** Call this periodically, because no allocation may follow. */
+  synchronized void releaseUnusedFiles() {
+    pages.releaseCollectedSlots();
+  }
+
+  private @Nullable ByteBuffer allocateChunk(int byteCount) {
+    if (chunks.remaining() < byteCount) {
+      ByteBuffer next = mapFile(Math.max(FILE_BYTES, byteCount));
+      if (next == null) {
+        return null;
+      }
+      chunks = next;
+    }
+    ByteBuffer buffer = chunks.slice(chunks.position(), byteCount);
+    chunks.position(chunks.position() + byteCount);
+    return buffer;
+  }
+
+  private @Nullable ByteBuffer mapFile(int byteCount) {
     if (MonotonicClock.getMillis() < nextAttemptMillis) {
-      return false;
+      return null;
     }
     Path path = directory.resolve("overflow-" + UUID.randomUUID() + ".tmp");
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -60,15 +80,13 @@ final class OverflowFiles implements StateMemory.OverflowStore {
       for (int offset = 0; offset < byteCount; offset += zeros.length) {
         file.write(zeros);
       }
-      mapping = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, byteCount);
-      allocatedBytes += byteCount;
-      return true;
+      return file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, byteCount);
     } catch (IOException exception) {
       nextAttemptMillis = MonotonicClock.getMillis() + RETRY_DELAY_MILLIS;
       LOG.atWarn()
           .addKeyValue("reason", exception.toString())
           .log("cannot keep balances outside the full heap; free disk space, or raise -Xmx");
-      return false;
+      return null;
     }
   }
 }

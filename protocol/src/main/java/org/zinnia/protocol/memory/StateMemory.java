@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * an {@link OverflowStore}. Without a store it does nothing. Thread-safe.
  */
 public final class StateMemory {
-  /** Memory outside the heap, which the collector releases with its last buffer. */
+  /**
+   * Memory outside the heap. It can be reused once the returned buffer is collected, so a view of
+   * that buffer must not outlive it.
+   */
   @FunctionalInterface
   public interface OverflowStore {
     /** Returns null if the store has no space. Any thread. */
