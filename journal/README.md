@@ -20,7 +20,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Heavy origins](heavy-origins.md) | Origins far above the median share one rate of acknowledgements. | Holds for junk |
 | [Origin throughput](origin-throughput.md) | An origin's limits grow with the entries that it executes. Batches store shared bytes once. | Holds |
 | [Overloaded uplinks](link-overload.md) | An origin stays just below its uplink's rate, and a late batch is fetched from one holder. | Holds |
-| [Limits of a drain](drain-limits.md) | Blocks are paced by their fill time, and a slow quorum extends the leader's deadline. | Holds |
+| [Limits of a drain](drain-limits.md) | Blocks are paced by their fill time, and a slow quorum extends the leader's deadline. | The extension is [removed](bugs/slow-reports-extended-a-faulty-leader.md) |
 
 ### Recovery and governance
 
@@ -74,6 +74,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Older ledger rules](older-ledger-rules.md) | Stored blocks of versions 1 to 3 execute under the rules that they were made with. | Holds |
 | [Format versions](format-versions.md) | A format gets a new version only where an old reader would misjudge it. | Describes 0.2.0; see [the formats](../docs/formats.md) |
 | [Slow disks](slow-disks.md) | Background writes use the time that the log leaves, and votes follow block by block. | Holds |
+| [Heap budget](heap-budget.md) | Weighted shares of what the state leaves. Balances beyond the budget go to mapped files. | Holds |
+| [A memory limit for the payment index](index-memory-limit.md) | Filters fold to fit a limit that comes from the machine, and a shortage costs disk reads. | Holds |
 
 ### Network and processor
 
@@ -172,6 +174,7 @@ Each file starts with the cause and what prevents it. Its sections are the singl
 | [One machine](one-machine.md) | 31 replicas on 32 cores, and a regression in the cold start |
 | [Runs on 31 machines](growth-runs.md) | What limited 300,000 transfers a second, run by run |
 | [Headroom after a fault](headroom-runs.md) | Where the time of a drain goes, before and after release 0.5.0 |
+| [Runs at the limits](limit-runs.md) | A thousand gateway processes, a rolling restart, a long fork on a large state, and 30 minutes |
 | [Displaced receipts](displaced-receipts.md) | Gateways look their new receipts up by id, in one shared sweep |
 | [Where the time goes](where-the-time-goes.md) | The phases of a transfer and of a recovery, beside their limits |
 | [Wide-area bottlenecks](wide-area-bottlenecks.md) | The first runs on a real network |
