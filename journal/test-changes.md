@@ -490,3 +490,4 @@ Justified: on 31 machines the first honest replica logged its freeze 29 ms befor
 | `FeedConnectionTest` | **Stricter:** the first batch after the exclusion must come from a seated replica. Before, a stream had to open at one within 100 batches. |
 | `HttpGatewayTest` | Expects the current text of the refusal of a non-ASCII identifier. |
 | `RetentionTest` of the commands | A lookup now ignores a forgotten original that one replica serves, so that return is refused with exit code 1. The former assertions hold if all replicas serve it, and the test has both cases. Neither pays. |
+| `JournalImportTest` | Before the import, the repeat of an old order now gets its old receipt, where it was refused. The test expects the refusal for a new key, and an unchanged balance after both. |

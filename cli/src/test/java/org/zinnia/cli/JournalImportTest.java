@@ -374,7 +374,12 @@ class JournalImportTest {
                     1, formatImport().replace(argument, ""), "--first-sequence " + gateway + "="));
 
     commands.assertError(1, COMPLETE, "0:5, 0:6, 0:7, 0:8, 0:9");
-    assertThat(CommandRun.execute(directory, REPEAT).errorOutput()).contains("journal import");
+    JsonNode balance = commands.runJson(0, "account get 0:0" + CALLER).get("balance");
+    assertThat(CommandRun.execute(directory, REPEAT.replace("single", "new")).errorOutput())
+        .contains("journal import");
+    // The derived reference shows the old payment without an import.
+    assertThat(commands.runJson(0, REPEAT).get("outcome").asString()).isEqualTo("APPLIED");
+    assertThat(commands.runJson(0, "account get 0:0" + CALLER).get("balance")).isEqualTo(balance);
     // An earlier run would have bound the key "moved" to its rejection.
     commands.runJson(0, formatImport());
   }
