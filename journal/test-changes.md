@@ -491,3 +491,12 @@ Justified: on 31 machines the first honest replica logged its freeze 29 ms befor
 | `HttpGatewayTest` | Expects the current text of the refusal of a non-ASCII identifier. |
 | `RetentionTest` of the commands | A lookup now ignores a forgotten original that one replica serves, so that return is refused with exit code 1. The former assertions hold if all replicas serve it, and the test has both cases. Neither pays. |
 | `JournalImportTest` | Before the import, the repeat of an old order now gets its old receipt, where it was refused. The test expects the refusal for a new key, and an unchanged balance after both. |
+
+
+## `conflict_refuses_writes` and an origin that is still in the replay
+
+The check failed a transfer whose block had any receipt while the transfer's origin reported a freeze. That is correct behavior in one case. A replica takes the new epoch's first batch once it has derived the replay, and faster replicas can save that batch while it still commits the replay. The check now passes such a receipt only if the origin's next sample is in the replay that begins the block's epoch, and below the block's height. It still fails if the origin is in the closing epoch, reports `CONFLICT`, has been `ACTIVE` in the block's epoch, or has reached the block. `PromiseCheckerTest` plants the first and the last of these in a real record, and `StatusTimelineTest` has the boundaries.
+
+## `ClientEpochChangeTest` deletes the payment indexes
+
+It set and cleared a flag. It now deletes the keys and later resumes the builders, with the same assertions.

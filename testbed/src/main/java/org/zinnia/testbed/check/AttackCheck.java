@@ -90,8 +90,7 @@ record AttackCheck(
   private void checkResponse(int epoch) {
     verdicts.checkCase(
         Promise.CONFLICT_REFUSES_WRITES,
-        streamSamples(input.getHonestReplicas())
-            .anyMatch(sample -> sample.epoch() == epoch && sample.isFrozen()),
+        streamConflictSamples(epoch).findAny().isPresent(),
         () -> "no honest replica reported the conflict in epoch " + epoch);
     EpochHistory history = exclusions.getHistory();
     BankSet members = history.getCommittee(Math.min(epoch, history.getEpoch())).getBanks();
@@ -148,12 +147,8 @@ record AttackCheck(
             .mapToLong(window::toMicros)
             .min()
             .orElse(window.finishMicros());
-    return streamSamples(input.getHonestReplicas())
-        .anyMatch(
-            sample ->
-                sample.epoch() == epoch
-                    && sample.isFrozen()
-                    && sample.timeMicros() < endMicros - StatusTimeline.Freeze.MARGIN_MICROS);
+    return streamConflictSamples(epoch)
+        .anyMatch(sample -> sample.timeMicros() < endMicros - StatusTimeline.Freeze.MARGIN_MICROS);
   }
 
   private static boolean mayEndSeparation(Event event) {
@@ -176,6 +171,12 @@ record AttackCheck(
 
   private boolean hasFlag(BankSet replicas, long flag) {
     return streamSamples(replicas).anyMatch(sample -> (sample.attackFlags() & flag) != 0);
+  }
+
+  private Stream<StatusSample> streamConflictSamples(int epoch) {
+    return Arrays.stream(input.getHonestReplicas().toArray())
+        .boxed()
+        .flatMap(replica -> timelines.get(replica).streamConflictSamples(epoch));
   }
 
   private Stream<StatusSample> streamSamples(BankSet replicas) {

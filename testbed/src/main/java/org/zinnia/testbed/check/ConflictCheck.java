@@ -36,6 +36,9 @@ final class ConflictCheck {
    * A transfer that was first sent during a freeze of the replica that accepted it must be in a
    * later epoch, and its block must have no receipt before that freeze ends. The transfer's own
    * first receipt can be earlier, from another origin on a branch that was then lost.
+   *
+   * <p>A replica takes the new epoch's first transfers once it has derived the replay. Faster
+   * replicas can save them while it still commits that replay, and has not reached their block.
    */
   void checkAcceptance(TransferTable.Row transfer, int origin, BlockHeader header) {
     long sentMicros = transfer.getSentMicros();
@@ -49,7 +52,11 @@ final class ConflictCheck {
               && header.epoch() <= freeze.first().epoch();
       TrafficRecord.Saved receipt = receipts.findReceipt(header.computeId(), false);
       boolean isSavedDuringFreeze =
-          receipt != null && freeze.contains(sentMicros, receipt.timeMicros());
+          receipt != null
+              && freeze.contains(sentMicros, receipt.timeMicros())
+              && !timelines
+                  .get(origin)
+                  .isReplayingBelow(receipt.timeMicros(), header.epoch(), header.height());
       verdicts.checkCase(
           Promise.CONFLICT_REFUSES_WRITES,
           !isInFrozenEpoch && !isSavedDuringFreeze,

@@ -1,17 +1,24 @@
 package org.zinnia.testbed.check;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.testbed.record.StatusSample;
 
 /** The status samples of one replica, in order of time. */
 public final class StatusTimeline {
   private final List<StatusSample> samples;
   private final List<Freeze> freezes = new ArrayList<>();
+
+  /** The samples in which a process applies the decision that has started their epoch. */
+  private final Set<StatusSample> replaySamples = new HashSet<>();
 
   /** A time span in which one process reported a conflict in every sample. */
   record Freeze(StatusSample first, StatusSample last) {
@@ -36,6 +43,37 @@ public final class StatusTimeline {
         freezes.add(new Freeze(isContinued ? freezes.removeLast().first : sample, sample));
       }
     }
+    for (List<StatusSample> processSamples : splitByProcess()) {
+      int startedEpoch = 0;
+      for (StatusSample sample : processSamples) {
+        if (sample.state() == ReplicaState.ACTIVE || sample.state() == ReplicaState.CONFLICT) {
+          startedEpoch = sample.epoch();
+        } else if (sample.state() == ReplicaState.RECOVERING && sample.epoch() > startedEpoch) {
+          replaySamples.add(sample);
+        }
+      }
+    }
+  }
+
+  /** Omits the replay with which {@code epoch} begins, which belongs to the previous conflict. */
+  Stream<StatusSample> streamConflictSamples(int epoch) {
+    return samples.stream()
+        .filter(
+            sample ->
+                sample.epoch() == epoch && sample.isFrozen() && !replaySamples.contains(sample));
+  }
+
+  /**
+   * Returns whether the first sample after {@code timeMicros} shows the replay of {@code epoch},
+   * below {@code height}.
+   */
+  boolean isReplayingBelow(long timeMicros, int epoch, long height) {
+    return samples.stream()
+        .filter(sample -> sample.timeMicros() >= timeMicros + Freeze.MARGIN_MICROS)
+        .findFirst()
+        .filter(sample -> sample.epoch() == epoch && sample.height() < height)
+        .filter(replaySamples::contains)
+        .isPresent();
   }
 
   public List<StatusSample> getSamples() {

@@ -22,6 +22,7 @@ import org.zinnia.protocol.document.GenesisDocument;
 import org.zinnia.protocol.document.KeyFiles;
 import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.file.DurableFiles;
 import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.layout.ClusterSpecification;
 import org.zinnia.testbed.layout.TestKeys;
@@ -96,7 +97,7 @@ public final class ClusterInitializer {
           createNodeOptions(replica, nodeOptions));
     }
     writeClientKeys(cluster);
-    Files.write(cluster.getSpecificationFile(), specification.formatJson());
+    DurableFiles.createFile(cluster.getSpecificationFile(), specification.formatJson());
   }
 
   /** Writes each bank's admin key and the key of its first gateway, for use with {@code zinnia}. */

@@ -170,18 +170,16 @@ public final class LoadGenerator implements Closeable {
     EventPlayer.Handler handler = event -> applyEvent(event, recorder);
     OrderRepeater repeater =
         new OrderRepeater(scenario, Map.copyOf(clients), recorder, started.loadEndMicros());
-    session =
-        new Session(
-            name,
-            recorder,
-            repeater,
-            leader == null
-                ? new EventPlayer(scenario, startMicros, handler)
-                : new EventPlayer(leader, handler));
+    EventPlayer player =
+        leader == null
+            ? new EventPlayer(scenario, startMicros, handler)
+            : new EventPlayer(leader, handler);
+    Session startedSession = new Session(name, recorder, repeater, player);
+    session = startedSession;
     for (Workload workload : workloads) {
       activeSenders.register();
       tasks.add(
-          startTask("load-sender", () -> sendTransfers(workload, startMicros, recorder, repeater)));
+          startTask("load-sender", () -> sendTransfers(workload, startMicros, startedSession)));
     }
     startTask(
         "usage-sampler",
@@ -330,9 +328,9 @@ public final class LoadGenerator implements Closeable {
     }
   }
 
-  private void sendTransfers(
-      Workload workload, long startMicros, GatewayRecorder recorder, OrderRepeater repeater)
+  private void sendTransfers(Workload workload, long startMicros, Session current)
       throws InterruptedException {
+    GatewayRecorder recorder = current.recorder;
     ClusterShape shape = scenario.shape();
     RandomGenerator references = ThreadLocalRandom.current();
     Semaphore openRows = workload.isBulk() ? new Semaphore(MAXIMUM_OPEN_ROW_COUNT) : null;
@@ -340,7 +338,8 @@ public final class LoadGenerator implements Closeable {
       for (TransferRequest request = workload.createNextRequest();
           request != null && !isFinishing;
           request = workload.createNextRequest()) {
-        long scheduledMicros = startMicros + request.offsetMicros();
+        long scheduledMicros =
+            startMicros + current.player.awaitTransferOffset(request.offsetMicros());
         // Waking once a millisecond costs half a millisecond of latency and saves most system
         // calls.
         WallClock.sleepUntil(Math.ceilDiv(scheduledMicros, PACING_MICROS) * PACING_MICROS);
@@ -377,7 +376,7 @@ public final class LoadGenerator implements Closeable {
                     recorder.recordFailure(order, failure);
                   }
                 });
-        repeater.offerOrder(order, transfer, createdAt);
+        current.repeater.offerOrder(order, transfer, createdAt);
       }
     } catch (RejectedExecutionException exception) {
       // The checker decides whether the scenario permits two successors.

@@ -3,14 +3,16 @@ package org.zinnia.testbed.load;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.LoadPeriod;
+import org.zinnia.testbed.scenario.LoadProfile;
 import org.zinnia.testbed.scenario.Scenario;
 
 /**
  * The gateways of one load process. Gateway {@code g} runs in shard {@code g % count}, but those of
- * a hot bank are spread over the shards of its region. Shard and bank {@code i} are in region
- * {@code i % regionCount}.
+ * a hot bank, or of a trace's busy bank, are spread over the shards of its region. Shard and bank
+ * {@code i} are in region {@code i % regionCount}.
  */
 public record Shard(int index, int count, int regionCount) {
   public static final Shard ALL = new Shard(0, 1, 1);
@@ -26,11 +28,14 @@ public record Shard(int index, int count, int regionCount) {
     InvalidDataException.require(
         regionCount > 0, "the region count is %d; expected at least 1", regionCount);
     List<LoadPeriod> periods = LoadPeriod.splitLoad(scenario);
+    LoadProfile.Trace trace = scenario.load().trace();
+    BankSet busyBanks = trace == null ? BankSet.EMPTY : trace.busyBanks();
     return IntStream.range(0, shape.gatewayCount())
         .filter(
             gateway ->
                 index
-                    == (periods.stream().anyMatch(period -> period.isHotGateway(gateway))
+                    == (busyBanks.contains(shape.getBank(gateway))
+                            || periods.stream().anyMatch(period -> period.isHotGateway(gateway))
                         ? findRegionalShard(shape, gateway)
                         : gateway % count))
         .toArray();

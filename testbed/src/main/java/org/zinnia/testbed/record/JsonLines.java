@@ -12,11 +12,14 @@ import tools.jackson.databind.json.JsonMapper;
 public final class JsonLines {
   private JsonLines() {}
 
-  /** Ignores a line that a killed process left incomplete. A missing file has no values. */
+  /**
+   * Ignores a line that a killed process left incomplete, or in which a power loss left zeros. A
+   * missing file has no values.
+   */
   public static <T> List<T> readValues(Path file, Class<T> type) throws IOException {
     return (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
         .stream()
-            .filter(line -> line.endsWith(";"))
+            .filter(line -> line.endsWith(";") && line.indexOf('\0') < 0)
             .map(line -> line.substring(0, line.length() - 1))
             .map(json -> JsonMapper.shared().readValue(json, type))
             .toList();

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.zinnia.testbed.record.WallClock;
 
 /**
@@ -16,6 +17,10 @@ public final class EventPlayer implements AutoCloseable {
   /** Each completes when its event begins, with the time that it was due. */
   private final List<CompletableFuture<Scenario.TimedEvent>> starts;
 
+  /** The indexes of the events that directly follow an {@link Event.AwaitFork}. */
+  private final int[] indexesAfterForkWaits;
+
+  private final Scenario scenario;
   private final FutureTask<Boolean> task;
 
   @FunctionalInterface
@@ -25,6 +30,11 @@ public final class EventPlayer implements AutoCloseable {
 
   /** {@code startMicros} is the start of the load. */
   public EventPlayer(Scenario scenario, long startMicros, Handler handler) {
+    this.scenario = scenario;
+    indexesAfterForkWaits =
+        IntStream.range(1, scenario.events().size())
+            .filter(index -> scenario.events().get(index - 1).event() instanceof Event.AwaitFork)
+            .toArray();
     starts =
         scenario.events().stream().map(_ -> new CompletableFuture<Scenario.TimedEvent>()).toList();
     task = startTask(() -> playEvents(scenario, startMicros, handler));
@@ -32,6 +42,8 @@ public final class EventPlayer implements AutoCloseable {
 
   /** Gives {@code handler} each event when {@code leader} begins it. */
   public EventPlayer(EventPlayer leader, Handler handler) {
+    scenario = leader.scenario;
+    indexesAfterForkWaits = leader.indexesAfterForkWaits;
     starts = leader.starts;
     task =
         startTask(
@@ -53,9 +65,33 @@ public final class EventPlayer implements AutoCloseable {
     return starts.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join).toList();
   }
 
+  /**
+   * Returns the time of a transfer that is planned at {@code offsetMicros}. One that is planned
+   * with or after the event that follows an {@link Event.AwaitFork} waits for that event, and has
+   * its delay. Otherwise a slow fork would outlast the load.
+   */
+  public long awaitTransferOffset(long offsetMicros) throws InterruptedException {
+    long delayMicros = 0;
+    for (int index : indexesAfterForkWaits) {
+      long plannedMicros = scenario.getOffsetMicros(scenario.events().get(index));
+      if (offsetMicros >= plannedMicros) {
+        delayMicros = scenario.getOffsetMicros(awaitStart(index)) - plannedMicros;
+      }
+    }
+    return offsetMicros + delayMicros;
+  }
+
   @Override
   public void close() {
     task.cancel(true);
+  }
+
+  private Scenario.TimedEvent awaitStart(int index) throws InterruptedException {
+    try {
+      return starts.get(index).get();
+    } catch (ExecutionException exception) {
+      throw new IllegalStateException("the event at index=" + index + " did not begin", exception);
+    }
   }
 
   private boolean playEvents(Scenario scenario, long startMicros, Handler handler)

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Group;
 
 /**
@@ -32,6 +33,9 @@ public record LoadProfile(
   /** A file with more rows than this is bulk, and its transfers are not interactive. */
   public static final int MAXIMUM_INTERACTIVE_ROW_COUNT = 100;
 
+  /** The rows a second above which several load processes share a bank of a trace. */
+  public static final int BUSY_BANK_RATE = 10_000;
+
   /** Each period's transfers arrive within its first {@code durationSeconds}. */
   public record Burst(double periodSeconds, double durationSeconds) {
     public static final Burst NONE = new Burst(1, 1);
@@ -45,7 +49,8 @@ public record LoadProfile(
   /** The rows of a trace that share a time and a gateway. */
   public record FileKey(long offsetMicros, int gateway) {}
 
-  public record Trace(Path file, Set<FileKey> bulkFiles) {}
+  /** Each of {@code busyBanks} has more than {@link #BUSY_BANK_RATE} rows in some second. */
+  public record Trace(Path file, Set<FileKey> bulkFiles, BankSet busyBanks) {}
 
   public static LoadProfile createSteady(
       double rate, double durationSeconds, double warmupSeconds, boolean followsFeeds) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Group;
 import org.zinnia.protocol.entry.Retention;
 
@@ -146,6 +147,9 @@ public final class ScenarioParser {
     Set<LoadProfile.FileKey> bulkFiles = new HashSet<>();
     long[] fileMicrosByGateway = new long[shape.gatewayCount()];
     long[] fileRowCountByGateway = new long[shape.gatewayCount()];
+    BankSet busyBanks = BankSet.EMPTY;
+    long[] secondByBank = new long[shape.replicaCount()];
+    long[] rateByBank = new long[shape.replicaCount()];
     try (TraceReader reader = new TraceReader(file, shape)) {
       for (TransferRequest row = reader.readRequest(); row != null; row = reader.readRequest()) {
         rowCount++;
@@ -155,6 +159,14 @@ public final class ScenarioParser {
         }
         if (fileRowCountByGateway[row.gateway()]++ == LoadProfile.MAXIMUM_INTERACTIVE_ROW_COUNT) {
           bulkFiles.add(new LoadProfile.FileKey(row.offsetMicros(), row.gateway()));
+        }
+        int bank = shape.getBank(row.gateway());
+        if (secondByBank[bank] != row.offsetMicros() / 1_000_000) {
+          secondByBank[bank] = row.offsetMicros() / 1_000_000;
+          rateByBank[bank] = 0;
+        }
+        if (rateByBank[bank]++ == LoadProfile.BUSY_BANK_RATE) {
+          busyBanks = busyBanks.add(bank);
         }
         endSeconds = (double) (row.offsetMicros() + 1) / 1e6;
       }
@@ -174,7 +186,7 @@ public final class ScenarioParser {
         readGroupLimit(load),
         readRepeatShare(load),
         readFollowsFeeds(load),
-        new LoadProfile.Trace(file, Set.copyOf(bulkFiles)));
+        new LoadProfile.Trace(file, Set.copyOf(bulkFiles), busyBanks));
   }
 
   private static int readGroupLimit(JsonFields load) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.consensus.api.ReplicaState;
-import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.testbed.record.StatusSample;
+import org.zinnia.testbed.record.StatusSamples;
 
 class AttackCheckTest {
   @Test
@@ -18,24 +18,6 @@ class AttackCheckTest {
   }
 
   private static StatusSample createSample(long timeMicros, int epoch) {
-    return new StatusSample(
-        timeMicros,
-        1,
-        ReplicaState.ACTIVE,
-        0,
-        /* isStale= */ false,
-        /* isSigning= */ true,
-        /* isFinalityDelayed= */ false,
-        epoch,
-        0,
-        0,
-        0,
-        /* hasSignatureGap= */ false,
-        0,
-        BankSet.of(0, 1, 2, 3),
-        BankSet.EMPTY,
-        0,
-        0,
-        new StatusSample.Usage(0, 0));
+    return StatusSamples.createSample(timeMicros, ReplicaState.ACTIVE, epoch, 0);
   }
 }

@@ -318,6 +318,19 @@ class PromiseCheckerTest {
                     saved.outcome())
                 : record);
 
+    assertNoAcceptanceIsReported();
+  }
+
+  @Test
+  void acceptsAReceiptWhileItsOriginIsStillInTheReplay() throws IOException {
+    freezeReplicaZeroInEpochOne();
+    editor.editSamples(
+        0, sample -> sample.epoch() == 0 ? sample : RecordEditor.changeHeight(sample, 1));
+
+    assertNoAcceptanceIsReported();
+  }
+
+  private void assertNoAcceptanceIsReported() throws IOException {
     var input = run.input();
     var result =
         PromiseChecker.checkRun(

@@ -124,6 +124,26 @@ class WorkloadTest {
   }
 
   @Test
+  void spreadsOnlyTheBusyBankOfATraceOverTheShards() throws IOException {
+    Files.writeString(
+        directory.resolve("trace.csv"),
+        "time_us,gateway,debit_account,credit_account,amount\n"
+            + "0,1,1,0,1\n".repeat(LoadProfile.BUSY_BANK_RATE)
+            + "0,0,0,1,1\n".repeat(LoadProfile.BUSY_BANK_RATE + 1)
+            + "1000000,1,1,0,1\n");
+    var scenario = parseScenario("\"load\": {\"trace\": \"trace.csv\"}");
+
+    for (int index = 0; index < 7; index++) {
+      int[] banks =
+          Arrays.stream(new Shard(index, 7, 1).listGateways(scenario))
+              .map(scenario.shape()::getBank)
+              .distinct()
+              .toArray();
+      assertThat(banks).containsOnly(0, index);
+    }
+  }
+
+  @Test
   void changesTheRateAndTheHotBanksAtAnEvent() throws IOException {
     var scenario =
         parseScenario(

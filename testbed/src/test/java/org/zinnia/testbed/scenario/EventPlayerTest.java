@@ -40,4 +40,23 @@ class EventPlayerTest {
       assertThat(times).containsExactly(0.0, times.get(1), times.get(1), times.get(1));
     }
   }
+
+  @Test
+  void delaysTheTransfersAfterALateWaitForAFork() throws Exception {
+    var heal = new Scenario.TimedEvent(1, new Event.Heal());
+    Scenario scenario =
+        ScenarioParser.parseFile(Path.of("../scenarios/drill.json"))
+            .withEvents(List.of(new Scenario.TimedEvent(0, new Event.AwaitFork()), heal));
+    long healMicros = scenario.getOffsetMicros(heal);
+    // The wait ends 10 s late.
+    long startMicros = WallClock.getMicros() - scenario.load().getWarmupMicros() - 10_000_000;
+
+    try (var leader = new EventPlayer(scenario, startMicros, _ -> {});
+        var follower = new EventPlayer(leader, _ -> {})) {
+      assertThat(follower.awaitTransferOffset(healMicros - 1)).isEqualTo(healMicros - 1);
+      assertThat(follower.awaitTransferOffset(healMicros + 1))
+          .isGreaterThan(healMicros + 10_000_000)
+          .isEqualTo(scenario.getOffsetMicros(leader.listPlayedEvents().getLast()) + 1);
+    }
+  }
 }
