@@ -33,7 +33,33 @@ record FeedChecks(RecordIndex index, Findings findings) {
                         batch.request().client(),
                         batch.request().action(),
                         batch.request().bank())))
-        .forEach(this::checkFeed);
+        .forEach(
+            (feed, batches) -> {
+              checkFeed(feed, batches);
+              checkDeadlines(feed, batches);
+            });
+  }
+
+  /** The last batch counts, because an epoch change can lower {@code completeHeight}. */
+  private void checkDeadlines(Feed feed, List<Exchange<Event.Batch>> batches) {
+    for (int line = 1; line <= index.lines.size(); line++) {
+      if (index.lines.get(line - 1).event() instanceof Event.FeedDeadline deadline) {
+        long completeHeight = findCompleteHeight(batches, line);
+        findings.checkCase(
+            Promise.FEED_BECOMES_COMPLETE,
+            completeHeight >= deadline.height(),
+            "a feed stays complete only up to height " + completeHeight,
+            feed,
+            deadline + " at line " + line);
+      }
+    }
+  }
+
+  private static long findCompleteHeight(List<Exchange<Event.Batch>> batches, int line) {
+    return batches.stream()
+        .filter(batch -> batch.responseLine() < line)
+        .mapToLong(batch -> batch.response().completeHeight())
+        .reduce(0, (_, later) -> later);
   }
 
   private void checkFeed(Feed feed, List<Exchange<Event.Batch>> batches) {

@@ -53,6 +53,11 @@ public enum Promise {
    * failovers. It has delivered everything up to its {@code completeHeight}.
    */
   FEED_EQUALS_HISTORY,
+  /**
+   * Once the replicas are healthy, a feed's {@code completeHeight} reaches the highest saved height
+   * within a minute, also under load and with a slow consumer.
+   */
+  FEED_BECOMES_COMPLETE,
   /** Refusals are retryable, except that of a revoked key. */
   REFUSAL_IS_RETRYABLE,
   /**

@@ -41,7 +41,8 @@ public final class HttpGatewayClient implements Client {
           Action.FIND_REFERENCE,
           Action.READ_BALANCE,
           Action.FOLLOW_SAVED,
-          Action.FOLLOW_FINAL);
+          Action.FOLLOW_FINAL,
+          Action.DELAY_FEEDS);
   private static final int BULK_INTERVAL_MILLIS = 1000;
   private static final int POLL_INTERVAL_MILLIS = 100;
 
@@ -55,6 +56,7 @@ public final class HttpGatewayClient implements Client {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Event.Request> bulkRequests = new ArrayList<>();
   private volatile @Nullable Process process;
+  private volatile long feedDelayMillis;
 
   /** A broken connection has the status 503. */
   private record Reply(int status, JsonNode body) {}
@@ -78,7 +80,9 @@ public final class HttpGatewayClient implements Client {
 
   @Override
   public void sendRequest(Event.Request request) {
-    if (request.action() == Action.FOLLOW_SAVED || request.action() == Action.FOLLOW_FINAL) {
+    if (request.action() == Action.DELAY_FEEDS) {
+      feedDelayMillis = Long.parseLong(request.argument());
+    } else if (request.action() == Action.FOLLOW_SAVED || request.action() == Action.FOLLOW_FINAL) {
       threads.startCall(request, () -> followFeed(request));
     } else if (request.action() != Action.SUBMIT || request.id() % 2 == 0 || !addToBulk(request)) {
       threads.startCall(request, () -> executeRequest(request));
@@ -197,7 +201,7 @@ public final class HttpGatewayClient implements Client {
       } else if (reply.status != 503) {
         throw new IOException("the feed has answered with " + reply);
       }
-      Thread.sleep(POLL_INTERVAL_MILLIS);
+      Thread.sleep(POLL_INTERVAL_MILLIS + feedDelayMillis);
     }
   }
 

@@ -49,6 +49,7 @@ public final class LibraryHost {
   private final Map<Integer, GatewayClient> clients = new HashMap<>();
   private final Map<Integer, QueryClient> queryClients = new HashMap<>();
   private volatile List<String> cutReplicas = List.of();
+  private volatile long feedDelayMillis;
 
   private record Listener(ClientRuntime runtime, int bank, int gatewayIndex)
       implements GatewayListener {
@@ -109,6 +110,7 @@ public final class LibraryHost {
       return;
     }
     switch (request.action()) {
+      case DELAY_FEEDS -> feedDelayMillis = Long.parseLong(request.argument());
       case SUBMIT, CANCEL -> {
         Order order = requireNonNull(request.order());
         Instant createdAt = Instant.ofEpochMilli(order.createdMillis());
@@ -163,7 +165,11 @@ public final class LibraryHost {
   private void startRead(Event.Request request, QueryClient queries) {
     Integer replica = request.replica();
     LibraryReader reader =
-        new LibraryReader(runtime, replica == null ? queries : queries.atBank(replica), request);
+        new LibraryReader(
+            runtime,
+            replica == null ? queries : queries.atBank(replica),
+            request,
+            () -> feedDelayMillis);
     Thread.ofPlatform()
         .start(
             () -> {

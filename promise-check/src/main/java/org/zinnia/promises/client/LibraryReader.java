@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.zinnia.client.AccountListing;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.EventFeed;
@@ -28,7 +29,11 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** Executes one blocking request of a {@link LibraryHost}. */
-record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request request) {
+record LibraryReader(
+    ClientRuntime runtime,
+    QueryClient queries,
+    Event.Request request,
+    LongSupplier feedDelayMillis) {
   private static final long RETRY_MILLIS = 300;
 
   @FunctionalInterface
@@ -149,6 +154,7 @@ record LibraryReader(ClientRuntime runtime, QueryClient queries, Event.Request r
                   null,
                   batch.hasMoreReversals() ? 0 : batch.completeHeight(),
                   encodeCursor(batch.cursor())));
+          Thread.sleep(feedDelayMillis.getAsLong());
         }
       } catch (LostBranchException lost) {
         cursor = lost.getCursor();

@@ -33,6 +33,9 @@ public sealed interface Event {
   /** While {@code isActive}, no message of {@code replica} reaches a peer. */
   record OutboundLoss(int replica, boolean isActive) implements Event {}
 
+  /** The feeds have had their time to become complete up to {@code height}, under load. */
+  record FeedDeadline(long height) implements Event {}
+
   /** The process of {@code client} is killed, so its open requests get no response. */
   record ClientKilled(String client) implements Event {}
 
@@ -57,7 +60,13 @@ public sealed interface Event {
     FOLLOW_SAVED,
     FOLLOW_FINAL,
     READ_HISTORY,
-    CUT_LINKS;
+    CUT_LINKS,
+    DELAY_FEEDS;
+
+    /** Returns whether the request changes its host, and has no response. */
+    public boolean isHostFault() {
+      return this == CUT_LINKS || this == DELAY_FEEDS;
+    }
 
     /** Returns whether the library answers with a saved result, and then with a final one. */
     public boolean isFollowedUntilFinal() {
@@ -69,9 +78,10 @@ public sealed interface Event {
    * A call by {@code client} as a gateway of {@code bank}.
    *
    * @param replica the only replica to ask, or null for the usual failover
-   * @param argument an account, an encoded receipt or cursor, a height, a list of replicas, or the
-   *     sequence number of {@code control}. For a submit, the library takes the index of another
-   *     gateway, and the command the row count of a payment file.
+   * @param argument an account, an encoded receipt or cursor, a height, a list of replicas, the
+   *     milliseconds between two batches of a feed, or the sequence number of {@code control}. For
+   *     a submit, the library takes the index of another gateway, and the command the row count of
+   *     a payment file.
    */
   record Request(
       long id,

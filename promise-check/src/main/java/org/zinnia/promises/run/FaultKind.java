@@ -39,11 +39,21 @@ public enum FaultKind {
   /** A fork whose second branch is one withheld receipt, which a host presents later. */
   HIDDEN_FORK,
   /** A staged upgrade, with crashes during the switch. */
-  UPGRADE;
+  UPGRADE,
+  /**
+   * Committee changes that keep every seat, on slow disks. One honest replica is cut off before
+   * each, and is asked for the newest saved payment until it has caught up.
+   */
+  CHANGE_EPOCH,
+  /**
+   * The feeds' consumers become slow, and a paying bank's replica restarts. Every feed must then
+   * become complete while the load continues.
+   */
+  SLOW_FEEDS;
 
   /**
-   * Returns {@code count} faults. For three of four seeds, one of them is a fork. None is an
-   * upgrade, which doubles the processes.
+   * Returns {@code count} faults, between {@link #CHANGE_EPOCH} and {@link #SLOW_FEEDS}. For three
+   * of four seeds, one of them is a fork. None is an upgrade, which doubles the processes.
    */
   public static List<FaultKind> selectFaults(long seed, int count) {
     Random random = new Random(~seed * 0x9E3779B97F4A7C15L);
@@ -54,6 +64,8 @@ public enum FaultKind {
     if (random.nextInt(4) > 0) {
       faults.set(random.nextInt(count), random.nextInt(4) == 0 ? HIDDEN_FORK : FORK);
     }
+    faults.addFirst(CHANGE_EPOCH);
+    faults.addLast(SLOW_FEEDS);
     return faults;
   }
 }

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.promises.client.Client;
@@ -30,6 +32,8 @@ final class Hosts {
   /** Each host has its own gateway, and the others are for {@link Controls}. */
   static final int GATEWAYS_PER_BANK = HOST_COUNT + 28;
 
+  private static final int MAXIMUM_OPEN_LOOKUP_COUNT = 20;
+
   final List<Integer> banks;
   final List<Integer> honestReplicas;
   final List<LibraryClient> libraries;
@@ -38,6 +42,9 @@ final class Hosts {
 
   /** Whether only the library hosts run, each of which reaches one side of a fork. */
   volatile boolean isForkIsolated;
+
+  /** No host has a fault while another thread than that of the hosts' faults holds this. */
+  final Lock faultLock = new ReentrantLock(/* fair= */ true);
 
   private @Nullable Receipt presentedReceipt;
   private final Recorder recorder;
@@ -160,6 +167,35 @@ final class Hosts {
   void readBalance(int replica) {
     int bank = banks.getFirst();
     recorder.sendRequest(selectLibrary(), Action.READ_BALANCE, bank, null, replica, bank + ":0");
+  }
+
+  /** Makes {@code client} wait after each batch of a feed. A restart can end that. */
+  void delayFeeds(Client client, long delayMillis) {
+    recorder.sendRequest(
+        client, Action.DELAY_FEEDS, banks.getFirst(), null, null, Long.toString(delayMillis));
+  }
+
+  /** Returns whether the last batch of every feed is complete up to {@code height}. */
+  boolean hasCompleteFeeds(long height) {
+    return listClients().stream()
+        .flatMap(client -> listFeeds(client).stream())
+        .map(recorder::findLastBatch)
+        .allMatch(batch -> batch != null && batch.completeHeight() >= height);
+  }
+
+  /** Looks the newest saved order up at {@code replica}, unless too many such lookups are open. */
+  void findNewestOrder(Client client, int replica) {
+    Order order = recorder.findNewestSavedOrder();
+    if (order != null
+        && recorder.listOpenRequests(client).stream()
+                .filter(
+                    request ->
+                        request.action() == Action.FIND_KEY
+                            && Integer.valueOf(replica).equals(request.replica()))
+                .count()
+            < MAXIMUM_OPEN_LOOKUP_COUNT) {
+      recorder.sendRequest(client, Action.FIND_KEY, Workload.getBank(order), order, replica, "");
+    }
   }
 
   /** Repeats each admin entry that has no final result. */

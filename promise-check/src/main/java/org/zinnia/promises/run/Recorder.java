@@ -39,6 +39,7 @@ final class Recorder implements AutoCloseable {
   private final Map<Long, String> blockHashes = new HashMap<>();
   private long requestCount;
   private long highestHeight;
+  private @Nullable Order newestSavedOrder;
   private boolean hasConflictingReceipts;
 
   record StoredReceipt(Order order, String encoded) {}
@@ -179,6 +180,11 @@ final class Recorder implements AutoCloseable {
     return highestHeight;
   }
 
+  /** Returns the order of the first receipt at {@link #getHighestHeight}. */
+  synchronized @Nullable Order findNewestSavedOrder() {
+    return newestSavedOrder;
+  }
+
   synchronized boolean hasConflictingReceipts() {
     return hasConflictingReceipts;
   }
@@ -190,7 +196,7 @@ final class Recorder implements AutoCloseable {
 
   private void openRequest(Client client, Event.Request request) {
     recordEvent(request);
-    if (request.action() != Action.CUT_LINKS) {
+    if (!request.action().isHostFault()) {
       openRequests.put(request.id(), request);
     }
     client.sendRequest(request);
@@ -239,6 +245,7 @@ final class Recorder implements AutoCloseable {
     if (execution == null) {
       return;
     }
+    newestSavedOrder = execution.height() > highestHeight ? order : newestSavedOrder;
     highestHeight = Math.max(highestHeight, execution.height());
     Execution.Block block = execution.block();
     if (block != null) {

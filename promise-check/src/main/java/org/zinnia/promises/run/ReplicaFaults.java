@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.zinnia.promises.client.Client;
 import org.zinnia.promises.client.Conversions;
 import org.zinnia.promises.record.Event.Fault;
+import org.zinnia.promises.record.Event.FeedDeadline;
 import org.zinnia.promises.record.Event.Fork;
 import org.zinnia.promises.record.Event.OutboundLoss;
 import org.zinnia.promises.record.Event.Recovered;
@@ -25,6 +26,7 @@ import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.simulator.adversary.ForkMode;
 import org.zinnia.simulator.adversary.MisbehaviorMode;
 import org.zinnia.testbed.cluster.ReplicaGroup;
+import org.zinnia.testbed.layout.ClusterDirectory;
 import org.zinnia.testbed.record.StatusSample;
 import org.zinnia.testbed.scenario.ClusterShape;
 import org.zinnia.testbed.scenario.Event;
@@ -53,7 +55,28 @@ final class ReplicaFaults {
 
   private static final int UNFUNDED_COUNT_PER_BRANCH = 3;
 
+  private static final int EPOCH_CHANGE_COUNT = 3;
+  private static final long LOOKUP_INTERVAL_MILLIS = 20;
+
+  /** Lengthens the time from the start of an epoch to its first commit. */
+  private static final int EPOCH_CHANGE_DELAY_MILLIS = 400;
+
+  /** Longer than a block interval, so that batches queue behind the consumer. */
+  private static final long LIBRARY_FEED_DELAY_MILLIS = 300;
+
+  /** Longer than the HTTP gateway keeps a feed open between two requests. */
+  private static final long HTTP_FEED_DELAY_MILLIS = 3_000;
+
+  /** Three times the interval at which a feed compares another replica with its own. */
+  private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final int FEED_DEADLINE_COUNT = 3;
+
+  /** Several polls of the HTTP feed fall into this time. */
+  private static final Duration FEED_OUTAGE_TIME = Duration.ofSeconds(10);
+
   private final ReplicaGroup replicas;
+  private final ClusterDirectory cluster;
   private final Path hiddenReceiptFile;
   private final Recorder recorder;
   private final Hosts hosts;
@@ -69,7 +92,7 @@ final class ReplicaFaults {
 
   ReplicaFaults(
       ReplicaGroup replicas,
-      Path hiddenReceiptFile,
+      ClusterDirectory cluster,
       ClusterShape shape,
       BankSet culprits,
       Recorder recorder,
@@ -77,7 +100,8 @@ final class ReplicaFaults {
       Random random,
       Consumer<String> progress) {
     this.replicas = replicas;
-    this.hiddenReceiptFile = hiddenReceiptFile;
+    this.cluster = cluster;
+    hiddenReceiptFile = cluster.getHiddenReceiptFile();
     this.culprits = culprits;
     this.recorder = recorder;
     this.hosts = hosts;
@@ -130,6 +154,8 @@ final class ReplicaFaults {
       case REPLACE -> changeSeats();
       case FORK, HIDDEN_FORK -> forkLog(kind);
       case UPGRADE -> upgradeRelease();
+      case CHANGE_EPOCH -> changeEpochs();
+      case SLOW_FEEDS -> delayFeeds();
     }
     Thread.sleep(random.nextInt(4000));
   }
@@ -214,6 +240,72 @@ final class ReplicaFaults {
             banks,
             BankSet.EMPTY));
     seats = allBanks;
+  }
+
+  /** One honest replica misses the last commit certificates of each epoch. */
+  private void changeEpochs() throws IOException, InterruptedException, TimeoutException {
+    for (int count = 0; count < EPOCH_CHANGE_COUNT; count++) {
+      int epoch = waitUntilHealthy();
+      EpochChange change = new EpochChange(cluster, epoch);
+      change.signChange(allBanks);
+      BankSet lagging = selectBanks(random, honest, 1);
+      Thread lookups = Thread.ofPlatform().start(() -> sendLookups(lagging.toArray()[0]));
+      try {
+        applyEvent(new Event.DelaySyncs(seats.subtract(lagging), EPOCH_CHANGE_DELAY_MILLIS));
+        applyEvent(new Event.Partition(List.of(lagging, allBanks.subtract(lagging)), false));
+        long height = recorder.getHighestHeight();
+        Waits.pollUntil(DIVERGENCE_TIMEOUT, () -> recorder.getHighestHeight() > height + 2);
+        recordFault("end epoch " + epoch + " by a committee change");
+        change.submitChange();
+        applyEvent(new Event.Heal());
+        change.awaitChange();
+        waitForSeats(
+            seats,
+            "every seat signs in the next epoch",
+            status -> status.isHealthy() && status.epoch() > epoch);
+        Thread.sleep(EVENT_DELIVERY_TIME);
+        applyEvent(new Event.DelaySyncs(seats, 0));
+      } finally {
+        lookups.interrupt();
+        lookups.join();
+      }
+    }
+  }
+
+  private void sendLookups(int replica) {
+    try {
+      while (true) {
+        Thread.sleep(LOOKUP_INTERVAL_MILLIS);
+        hosts.findNewestOrder(hosts.selectLibrary(), replica);
+      }
+    } catch (InterruptedException _) {
+      // The epoch change has ended.
+    }
+  }
+
+  /** The restart of a host would reopen its feeds, so the hosts have no faults meanwhile. */
+  private void delayFeeds() throws IOException, InterruptedException, TimeoutException {
+    waitUntilHealthy();
+    hosts.faultLock.lockInterruptibly();
+    try {
+      recordFault("delay the consumers of the feeds");
+      hosts.delayFeeds(hosts.libraries.getFirst(), LIBRARY_FEED_DELAY_MILLIS);
+      hosts.delayFeeds(hosts.httpGateway, HTTP_FEED_DELAY_MILLIS);
+      BankSet bank = BankSet.of(hosts.banks.getFirst());
+      applyEvent(new Event.ProcessFault(ProcessAction.STOP, bank, false));
+      Thread.sleep(FEED_OUTAGE_TIME);
+      applyEvent(new Event.ProcessFault(ProcessAction.START, bank, false));
+      waitUntilHealthy();
+      for (int count = 0; count < FEED_DEADLINE_COUNT; count++) {
+        long height = recorder.getHighestHeight();
+        Waits.pollUntil(FEED_TIMEOUT, () -> hosts.hasCompleteFeeds(height));
+        recorder.recordEvent(new FeedDeadline(height));
+      }
+      hosts.delayFeeds(hosts.libraries.getFirst(), 0);
+      hosts.delayFeeds(hosts.httpGateway, 0);
+    } finally {
+      hosts.faultLock.unlock();
+    }
   }
 
   /** Does not wait until the staged release is warm. */
@@ -354,9 +446,13 @@ final class ReplicaFaults {
             + (event instanceof Event.ProcessFault fault && fault.keepsSignerState()
                 ? ", keeping the signer state"
                 : "");
-    recorder.recordEvent(new Fault(description));
-    progress.accept(description);
+    recordFault(description);
     machines = machines.applyEvent(event);
     replicas.applyEvent(event);
+  }
+
+  private void recordFault(String description) {
+    recorder.recordEvent(new Fault(description));
+    progress.accept(description);
   }
 }

@@ -117,15 +117,7 @@ public final class Run {
             Conversions.toList(culprits),
             retention.minimumMillis()));
     ReplicaFaults faults =
-        new ReplicaFaults(
-            replicas,
-            cluster.getHiddenReceiptFile(),
-            shape,
-            culprits,
-            recorder,
-            hosts,
-            random,
-            progress);
+        new ReplicaFaults(replicas, cluster, shape, culprits, recorder, hosts, random, progress);
     replicas.startReplicas();
     for (Client client : hosts.listClients()) {
       hosts.startClient(client);
@@ -173,7 +165,12 @@ public final class Run {
   private void injectHostFaults() {
     try {
       while (!Waits.pollUntil(hosts.selectFaultInterval(), () -> !injectsHostFaults)) {
-        hosts.injectFault(shape.getAllBanks());
+        hosts.faultLock.lockInterruptibly();
+        try {
+          hosts.injectFault(shape.getAllBanks());
+        } finally {
+          hosts.faultLock.unlock();
+        }
       }
     } catch (IOException | InterruptedException exception) {
       recorder.recordEvent(new Event.Failure("a fault of a host failed with " + exception));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.promises.check.Promise.BALANCE_IS_CORRECT;
 import static org.zinnia.promises.check.Promise.CONFLICT_IS_VISIBLE;
 import static org.zinnia.promises.check.Promise.CONTROLS_ARE_ENFORCED;
+import static org.zinnia.promises.check.Promise.FEED_BECOMES_COMPLETE;
 import static org.zinnia.promises.check.Promise.FEED_EQUALS_HISTORY;
 import static org.zinnia.promises.check.Promise.FINAL_IS_IN_HISTORY;
 import static org.zinnia.promises.check.Promise.HISTORY_IS_IDENTICAL;
@@ -124,6 +125,7 @@ class FindingsTest {
         new Edit(FEED_EQUALS_HISTORY, "repeats", "'cursor':'3'", ".*", "$0\n$0"),
         new Edit(FEED_EQUALS_HISTORY, "not final", "'FOLLOW_SAVED'", "SAVED", "FINAL"),
         new Edit(FEED_EQUALS_HISTORY, "is complete", "'cursor':'4'", "Height':3", "Height':4"),
+        new Edit(FEED_BECOMES_COMPLETE, "up to height 4", "'cursor':'5'", "Height':5", "Height':4"),
         new Edit(REFUSAL_IS_RETRYABLE, "refused", "'Refusal'", "true", "false"),
         new Edit(RUN_COMPLETES, "no final result", "'requestId':3,", ".*", ""),
         new Edit(RUN_COMPLETES, "crash", "'Fault'", "'Fault'", "'Failure'"),
