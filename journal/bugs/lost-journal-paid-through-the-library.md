@@ -18,6 +18,8 @@ Nearly no order needs the search. Each of these excludes it:
 | The order was created after the start of an epoch of version 4 or later, or after the import. | The epoch records, or one lookup of the import's marker |
 | No replica proves block 1, and the bank has no such marker. | A lookup at `f + 1` replicas for each batch, as before a chain's first final block |
 
+The last two rows could need a second replica, so [the upgrade block's proof](delayed-order-needed-a-second-replica.md) now precedes them.
+
 | Rejected | Why |
 |---|---|
 | The replica names the time of the upgrade in its first response | One faulty replica could omit it, and a node of 0.4.0 always does. |

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.Credentials;
 import org.zinnia.client.GatewayClient;
+import org.zinnia.client.LinkShaper;
 import org.zinnia.client.PaymentConflictException;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.relay.Sql;
@@ -216,6 +217,26 @@ class JournalImportTest {
   }
 
   /** Gateway 0:8 has paid the orders of the omitted journal. */
+  @Test
+  void paysADelayedOrderFromAfterTheUpgradeThroughOneReplica() throws Exception {
+    importWithoutCommandJournal();
+    var credentials =
+        new Credentials(
+            Ids.createGatewayId(0, 5), KeyFiles.read(directory.resolve("keys/gateway.key")));
+    var transfer =
+        new Operation.Transfer(
+            Ids.createAccountId(0, 0), Ids.createAccountId(1, 0), 18, new UUID(0, 0));
+    LinkShaper shaper = (_, replica, _) -> replica == 0 ? 0 : LinkShaper.CUT;
+
+    try (var runtime =
+            new ClientRuntime(Documents.readAnchor(directory.resolve("genesis.json")), 1, shaper);
+        var client = GatewayClient.builder(runtime, credentials).open()) {
+      assertThat(client.submit("delayed", transfer, Instant.now().minusSeconds(15)).getSaved())
+          .succeedsWithin(Duration.ofMinutes(2))
+          .returns(SubmissionResult.Kind.APPLIED, SubmissionResult::getOutcome);
+    }
+  }
+
   private void importWithoutCommandJournal() throws Exception {
     restoreBank(3);
     startNodes(0, 1, 2, 3);

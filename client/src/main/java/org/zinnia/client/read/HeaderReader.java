@@ -79,7 +79,7 @@ public final class HeaderReader {
     return header;
   }
 
-  private static @Nullable BlockHeader verifyFinalHeader(RuntimeCore runtime, ByteString bytes) {
+  static @Nullable BlockHeader verifyFinalHeader(RuntimeCore runtime, ByteString bytes) {
     if (bytes.isEmpty()) {
       return null;
     }

@@ -1,6 +1,7 @@
 package org.zinnia.client.read;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,10 +24,12 @@ import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.chain.Certificate;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
+import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.RegistryProof;
@@ -55,9 +57,15 @@ public final class LostKeyFinder {
   private final int gatewayId;
   private final PaymentFinder finder;
   private final Supplier<List<Integer>> bankLister;
+  private final EpochRefresh epochRefresh;
 
   /** No order of an old release has a later creation time. */
   private long latestCreationMillis = Long.MAX_VALUE;
+
+  private boolean hasLegacyBlock;
+
+  /** Whether {@link #latestCreationMillis} has the lowest value that a replica can prove. */
+  private boolean isUpgradeBlockProven;
 
   /** The gateways that have sent old entries, or null while they are unknown. */
   private @Nullable List<Integer> oldGatewayIds;
@@ -71,6 +79,7 @@ public final class LostKeyFinder {
     this.gatewayId = gatewayId;
     this.finder = finder;
     this.bankLister = bankLister;
+    epochRefresh = new EpochRefresh(caller);
   }
 
   /** Returns the reference that the old commands gave a transfer without one. */
@@ -84,10 +93,10 @@ public final class LostKeyFinder {
     return createdMillis <= computeLatestCreation(payment.blockProof().header());
   }
 
-  /** Asks one replica for block 1, so that on most chains no order ever waits for a search. */
-  public void prefetchFirstHeader() {
+  /** Asks one replica for the upgrade block, so that no later order waits for a search. */
+  public void prefetchUpgradeBlock() {
     if (runtime.getHistory().hasAllRecords()) {
-      requestFirstHeader(bankLister.get().getFirst());
+      requestUpgradeBlock(bankLister.get().getFirst(), /* acceptsCommitted= */ false);
     }
   }
 
@@ -111,9 +120,22 @@ public final class LostKeyFinder {
    * @param creationTimes in milliseconds, by idempotency key
    */
   public CompletableFuture<Map<String, Receipt>> findPayments(Map<String, Long> creationTimes) {
-    return listOldGateways()
+    long earliestCreationMillis = Collections.min(creationTimes.values());
+    // In an outdated history, the keys of a closed epoch could forge a commit or a checkpoint.
+    return epochRefresh
+        .refreshIfDue()
+        .thenComposeAsync(unused -> listOldGateways(earliestCreationMillis), loop)
         .thenComposeAsync(senderIds -> findReferences(senderIds, creationTimes), loop)
-        .thenComposeAsync(this::removeUsedKeys, loop);
+        .thenComposeAsync(this::removeUsedKeys, loop)
+        .whenCompleteAsync(
+            (payments, failure) -> {
+              if (failure != null) {
+                // A lookup needs f + 1 replicas, so the retry first asks for the upgrade block.
+                oldGatewayIds = null;
+                runtime.getEpochs().requestOmittedRecords();
+              }
+            },
+            loop);
   }
 
   private CompletableFuture<Map<String, Receipt>> findReferences(
@@ -166,51 +188,89 @@ public final class LostKeyFinder {
   }
 
   /**
-   * One replica's proof of block 1 shows for good that a chain has no old entries. There is none
-   * before the first final block, and a compact history cannot verify it without a download.
+   * Returns no gateway if {@code earliestCreationMillis} is after the upgrade. A compact history
+   * cannot verify the upgrade block without a download.
    */
-  private CompletableFuture<List<Integer>> listOldGateways() {
+  private CompletableFuture<List<Integer>> listOldGateways(long earliestCreationMillis) {
     if (oldGatewayIds != null) {
       return CompletableFuture.completedFuture(oldGatewayIds);
     }
-    CompletableFuture<@Nullable BlockHeader> firstHeader =
-        runtime.getHistory().hasAllRecords()
-            ? findFirstAnswer(this::requestFirstHeader).handle((header, failure) -> header)
-            : CompletableFuture.completedFuture(null);
-    return firstHeader.thenComposeAsync(
-        header ->
-            header == null || header.isLegacy()
-                ? listGatewaysIfUpgraded(/* isUpgraded= */ header != null)
-                : CompletableFuture.completedFuture(List.of()),
-        loop);
+    CompletableFuture<Boolean> upgradeProof =
+        isUpgradeBlockProven || !runtime.getHistory().hasAllRecords()
+            ? CompletableFuture.completedFuture(isUpgradeBlockProven)
+            : findFirstAnswer(bank -> requestUpgradeBlock(bank, /* acceptsCommitted= */ true))
+                .exceptionally(failure -> false);
+    return upgradeProof
+        .thenComposeAsync(
+            isProven -> isProven ? CompletableFuture.completedFuture(true) : findImportMarker(),
+            loop)
+        .thenComposeAsync(
+            isUpgraded ->
+                isUpgraded && earliestCreationMillis <= latestCreationMillis
+                    ? findFirstAnswer(this::requestOldGateways)
+                        .thenApply(senderIds -> oldGatewayIds = senderIds)
+                    : CompletableFuture.completedFuture(List.of()),
+            loop);
   }
 
-  private CompletableFuture<BlockHeader> requestFirstHeader(int bank) {
-    return requestFinalHeader(bank, 1, loop)
+  /** Fails unless {@code bank} proves the upgrade block, so that another replica is asked. */
+  private CompletableFuture<Boolean> requestUpgradeBlock(int bank, boolean acceptsCommitted) {
+    return requestBlockProof(
+            bank, Wire.GetBlockProofRequest.newBuilder().setHeight(1).setSelectsUpgradeBlock(true))
         .thenApplyAsync(
-            header -> {
-              if (!header.isLegacy()) {
-                latestCreationMillis = Long.MIN_VALUE;
-              }
-              return header;
+            response -> {
+              caller.acceptView(bank, response.getView());
+              latestCreationMillis =
+                  Math.min(latestCreationMillis, verifyUpgradeBlock(response, acceptsCommitted));
+              isUpgradeBlockProven = true;
+              return true;
             },
             loop);
   }
 
-  /** The import's marker also shows an upgrade, and bounds its time. */
-  private CompletableFuture<List<Integer>> listGatewaysIfUpgraded(boolean isUpgraded) {
+  /**
+   * Returns the latest creation time of an order that a legacy block can have paid.
+   *
+   * @param acceptsCommitted whether block 1 need not be final, as a chain can pay before it is
+   */
+  private long verifyUpgradeBlock(Wire.GetBlockProofResponse response, boolean acceptsCommitted) {
+    if (response.getBlockProof().isEmpty()) {
+      throw new UnavailableException("the block at height 1 is not committed");
+    }
+    BlockProof proof = WireCodec.decodeValue(response.getBlockProof(), BlockProof::read);
+    BlockVerdict verdict = runtime.getHistory().verifyBlockProof(proof);
+    BlockHeader header = proof.header();
+    InvalidDataException.require(
+        verdict == BlockVerdict.FINAL
+            || (acceptsCommitted && verdict == BlockVerdict.SAVED && header.height() == 1),
+        "the block at height %d is not proven final",
+        header.height());
+    if (header.isLegacy()) {
+      hasLegacyBlock = true;
+      throw new UnavailableException("the replica has not proven the upgrade block");
+    }
+    if (header.height() == 1) {
+      return Long.MIN_VALUE;
+    }
+    BlockHeader parent = HeaderReader.verifyFinalHeader(runtime, response.getParentProof());
+    if (parent == null || !parent.isLegacy() || !parent.computeId().equals(header.getParentId())) {
+      throw new InvalidDataException(
+          "the block at height " + header.height() + " has no proven legacy parent");
+    }
+    return computeLatestCreation(parent);
+  }
+
+  /** Returns whether the chain is known to be upgraded. The marker also bounds that time. */
+  private CompletableFuture<Boolean> findImportMarker() {
     return finder
         .findPayments(List.of(EntryId.fromKey(IMPORT_MARKER_KEY)), /* createdAt= */ null)
-        .thenComposeAsync(
+        .thenApplyAsync(
             lookups -> {
               Receipt marker = lookups.getFirst().receipt();
               if (marker != null) {
                 recordLaterBlock(marker.blockProof().header());
-              } else if (!isUpgraded) {
-                return CompletableFuture.completedFuture(List.of());
               }
-              return findFirstAnswer(this::requestOldGateways)
-                  .thenApply(senderIds -> oldGatewayIds = senderIds);
+              return marker != null || hasLegacyBlock;
             },
             loop);
   }
@@ -241,8 +301,7 @@ public final class LostKeyFinder {
               List<RegistryProof.Gateway> gateways =
                   WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
                       .verifyGateways(checkpoint.statement().dataDigest(), gatewayId, history);
-              return requestFinalHeader(
-                      bank, checkpoint.statement().getHeight(), runtime.getWorkers())
+              return requestFinalHeader(bank, checkpoint.statement().getHeight())
                   .thenApply(
                       header -> {
                         InvalidDataException.require(
@@ -266,21 +325,19 @@ public final class LostKeyFinder {
         .toList();
   }
 
-  /** {@code verifier} must not be the loop if the proof can need omitted epoch records. */
-  private CompletableFuture<BlockHeader> requestFinalHeader(
-      int bank, long height, Executor verifier) {
-    Wire.GetBlockProofRequest request =
-        Wire.GetBlockProofRequest.newBuilder()
-            .setKnownEpoch(runtime.getHistory().getEpoch())
-            .setHeight(height)
-            .build();
-    return caller
-        .callReplica(
-            bank,
-            GatewayServiceGrpc.getGetBlockProofMethod(),
-            request,
-            true,
-            Caller.CALL_TIMEOUT_MILLIS)
+  private CompletableFuture<Wire.GetBlockProofResponse> requestBlockProof(
+      int bank, Wire.GetBlockProofRequest.Builder request) {
+    return caller.callReplica(
+        bank,
+        GatewayServiceGrpc.getGetBlockProofMethod(),
+        request.setKnownEpoch(runtime.getHistory().getEpoch()).build(),
+        true,
+        Caller.CALL_TIMEOUT_MILLIS);
+  }
+
+  /** Verifies on a worker, because the proof can need omitted epoch records. */
+  private CompletableFuture<BlockHeader> requestFinalHeader(int bank, long height) {
+    return requestBlockProof(bank, Wire.GetBlockProofRequest.newBuilder().setHeight(height))
         .thenApplyAsync(
             response -> {
               caller.acceptView(bank, response.getView());
@@ -290,7 +347,7 @@ public final class LostKeyFinder {
               }
               return header;
             },
-            verifier);
+            runtime.getWorkers());
   }
 
   /** Asks the best replica, and all others once that has failed or is late. */

@@ -115,7 +115,7 @@ public final class SubmissionTracker {
     loop.execute(
         () -> {
           sender.start();
-          lostKeys.prefetchFirstHeader();
+          lostKeys.prefetchUpgradeBlock();
           loop.scheduleAt(
               loop.getNowMillis() + loop.getRandom().nextLong(TICK_MILLIS), this::runTasks);
         });

@@ -104,7 +104,11 @@ public final class StatementQueries {
     ChainHead head = views.getReadableHead();
     ChainReader reader = chain.createReader(head);
     long height = request.getHeight();
-    if (request.hasNotBeforeMillis()) {
+    long maximumHeight = reader.getFinalHeight();
+    if (request.getSelectsUpgradeBlock()) {
+      height = findUpgradeHeight(maximumHeight);
+      maximumHeight = reader.getReadableHeight();
+    } else if (request.hasNotBeforeMillis()) {
       height =
           BlockTimes.findFirstHeight(
               request.getNotBeforeMillis(),
@@ -118,14 +122,32 @@ public final class StatementQueries {
     Wire.GetBlockProofResponse.Builder response =
         Wire.GetBlockProofResponse.newBuilder()
             .setView(views.createView(head, request.getKnownEpoch()));
-    if (height >= 1 && height <= reader.getFinalHeight()) {
+    if (height >= 1 && height <= maximumHeight) {
       response.setBlockProof(WireCodec.encodeValue(reader.readBlockProof(readHeader(height))));
-      if (request.hasNotBeforeMillis() && height > 1) {
+      if ((request.hasNotBeforeMillis() || request.getSelectsUpgradeBlock()) && height > 1) {
         response.setParentProof(
             WireCodec.encodeValue(reader.readBlockProof(readHeader(height - 1))));
       }
     }
     return response.build();
+  }
+
+  /** Returns 1 unless a legacy block has a successor of version 4 up to {@code finalHeight}. */
+  private long findUpgradeHeight(long finalHeight) {
+    if (finalHeight < 2 || !readHeader(1).isLegacy() || readHeader(finalHeight).isLegacy()) {
+      return 1;
+    }
+    long legacyHeight = 1;
+    long upgradedHeight = finalHeight;
+    while (upgradedHeight - legacyHeight > 1) {
+      long middleHeight = (legacyHeight + upgradedHeight) >>> 1;
+      if (readHeader(middleHeight).isLegacy()) {
+        legacyHeight = middleHeight;
+      } else {
+        upgradedHeight = middleHeight;
+      }
+    }
+    return upgradedHeight;
   }
 
   private BlockHeader readHeader(long height) {
