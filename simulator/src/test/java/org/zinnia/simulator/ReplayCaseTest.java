@@ -32,7 +32,8 @@ import org.zinnia.simulator.world.MessageFilter.Verdict;
 class ReplayCaseTest {
   private static final long REJECTED_NUMBER = 1_000;
 
-  private final Simulation simulation = startForkedCluster();
+  private Simulation simulation =
+      startForkedCluster(4, BankSet.of(3, 4, 5, 6), BankSet.of(0, 1), BankSet.of(2));
 
   @Test
   void fetchesADisplacedBlockThatBecomesCorruptDuringTheReplay() {
@@ -157,8 +158,36 @@ class ReplayCaseTest {
     assertThat(simulation.finishRun()).containsKey(Disposition.REPLAYED);
   }
 
-  private static Simulation startForkedCluster() {
-    var malicious = BankSet.of(3, 4, 5, 6);
+  /** The damaged block stands for the seconds in which a long winner is committed. */
+  @Test
+  void takesNoSnapshotAfterItsRollbackIfItHasStoredTheWinner() {
+    int snapshotSyncDistance = 100;
+    simulation =
+        startForkedCluster(
+            snapshotSyncDistance,
+            BankSet.of(8, 9, 10, 11, 12),
+            BankSet.of(0, 1, 3, 4),
+            BankSet.of(2, 5, 6, 7));
+    BlockId winnerId = commitRejectedTransfer(simulation, 0);
+    commitTransfer(simulation, 0, REJECTED_NUMBER + 1, 1, REJECTED_NUMBER + 1);
+    long height = winnerId.height() + snapshotSyncDistance + 20;
+    simulation.runUntil(() -> simulation.getStatus(0).committedTip().height() > height, 200_000);
+    MemoryDisk disk = simulation.getHost(2).getDisk();
+    simulation.healNetwork();
+    simulation.runUntil(() -> disk.hasBlock(winnerId), 30_000);
+    disk.damageRecord(winnerId);
+    holdRequests(2, winnerId);
+
+    simulation.runUntil(() -> simulation.getStatus(0).checkpointHeight() > height, 30_000);
+    simulation.runFor(3_000);
+
+    assertThat(disk.getLowestHeight()).as("a snapshot raises the lowest height").isZero();
+    assertThat(disk.getCommittedTip().height()).isLessThan(winnerId.height());
+  }
+
+  private static Simulation startForkedCluster(
+      long snapshotSyncDistance, BankSet malicious, BankSet firstSide, BankSet secondSide) {
+    int replicaCount = malicious.size() + firstSide.size() + secondSide.size();
     var base = ClusterOptions.DEFAULT_CONFIG;
     var config =
         new ReplicaConfig(
@@ -168,12 +197,13 @@ class ReplayCaseTest {
             base.timeoutUnitMillis(),
             base.checkpointIntervalMillis(),
             base.gossipIntervalMillis(),
-            /* snapshotSyncDistance= */ 4,
+            snapshotSyncDistance,
             base.maximumPoolBytes());
-    var started = Clusters.startCluster(new ClusterOptions(1, 7, malicious, config, 30, true));
+    var started =
+        Clusters.startCluster(new ClusterOptions(1, replicaCount, malicious, config, 30, true));
     started.startFork(
         new AdversaryCommand.Fork(
-            ForkMode.CROSS_VIEW, malicious, BankSet.of(0, 1), BankSet.of(2), BankSet.EMPTY));
+            ForkMode.CROSS_VIEW, malicious, firstSide, secondSide, BankSet.EMPTY));
     started.runUntil(started.getMonitor()::hasForked, 30_000);
     return started;
   }

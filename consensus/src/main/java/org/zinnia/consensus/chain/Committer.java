@@ -79,6 +79,9 @@ public final class Committer {
 
   private @Nullable BranchDownload winnerDownload;
 
+  /** The current epoch's winner, once this replica has stored its branch to leave its own. */
+  private @Nullable BlockId storedWinnerId;
+
   private int remainingWork;
   private long lastReplayHeight;
   private boolean isFarBehind;
@@ -128,6 +131,7 @@ public final class Committer {
     releaseCertificate();
     targets.clearSkippedTargets();
     lastReplayHeight = 0;
+    storedWinnerId = null;
     preview.cancel();
     store.putBlock(id, block);
     store.resetToCheckpoint(id, block, history);
@@ -139,6 +143,7 @@ public final class Committer {
   /** Gives up the targets of the closed epoch. */
   public void beginEpoch() {
     targets.releaseTargets();
+    storedWinnerId = null;
     winnerDownload = null;
     lastReplayHeight = 0;
     preview.onRecord(context.getHistory().getRecords().getLast());
@@ -190,6 +195,15 @@ public final class Committer {
     isFarBehind =
         isReconciled() && getRemainingCount() > (isFarBehind ? 1L : 2L) * BlockSlot.PIPELINE_WINDOW;
     return isFarBehind;
+  }
+
+  /**
+   * Returns the block up to which the chain needs no download: the committed tip, or the stored
+   * winner to which it returns after a rollback.
+   */
+  public BlockId getStoredTip() {
+    BlockId tip = Objects.requireNonNull(store.getCommittedTip());
+    return storedWinnerId != null && storedWinnerId.height() > tip.height() ? storedWinnerId : tip;
   }
 
   /** Returns how many certified blocks are still to be committed. */
@@ -364,6 +378,7 @@ public final class Committer {
 
   /** Returns true once the committed tip is on {@code winner}. */
   private boolean leaveBranch(Branch winner) {
+    storedWinnerId = winner.getId(winner.getHeight());
     BlockHeader fork = winner.getHeader(winner.forkHeight());
     // The preview keeps no state of a checkpoint, and the winner can have a certified one.
     if (fork == null

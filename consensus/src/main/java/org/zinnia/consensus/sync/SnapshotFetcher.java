@@ -85,14 +85,13 @@ public final class SnapshotFetcher {
   }
 
   /**
-   * Starts a download if {@code checkpoint} is far above the committed tip. The caller has verified
-   * the certificate, and if its epoch is closed, that the current committee stands behind its state
-   * root.
+   * Starts a download if {@code checkpoint} is far above {@code tip}, up to which the blocks are
+   * stored. The caller has verified the certificate, and if its epoch is closed, that the current
+   * committee stands behind its state root.
    */
-  public void considerCheckpoint(Certificate checkpoint) {
+  public void considerCheckpoint(Certificate checkpoint, BlockId tip) {
     followEpoch();
     knownCheckpoint = checkpoint.statement();
-    BlockId tip = Objects.requireNonNull(context.getStore().getCommittedTip());
     long height = checkpoint.getRank().height();
     if (!isActive()
         && height > consideredHeight
