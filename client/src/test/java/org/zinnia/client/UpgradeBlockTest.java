@@ -47,6 +47,7 @@ class UpgradeBlockTest {
   @BeforeEach
   void startProcess() {
     cluster.shaper = (_, bank, _) -> bank == 0 ? 0 : LinkShaper.CUT;
+    cluster.replicas.getFirst().provesFirstBlock = false;
     process = new SimulatedProcess(cluster);
     first = createHeader(cluster.chain.getHistory().getStartHeader(0), 0, true);
     lastLegacy = createHeader(first, LAST_LEGACY_MILLIS, true);
