@@ -184,13 +184,11 @@ final class RandomFaults {
       MemoryDisk disk = host.getDisk();
       cluster.getTrace().recordEvent(host, "the payment index is lost");
       cluster.getCoverage().countEvent("INDEX_LOST");
-      disk.setPaymentIndexLost(true);
       if (random.nextBoolean()) {
         crashHosts(List.of(host));
       }
-      cluster
-          .getScheduler()
-          .scheduleAfter(random.nextInt(15_000), () -> disk.setPaymentIndexLost(false));
+      disk.losePaymentIndex();
+      cluster.getScheduler().scheduleAfter(random.nextInt(15_000), disk::resumeIndexBuilder);
     }
   }
 

@@ -294,10 +294,10 @@ public final class Simulation {
     getNetwork().releaseHeldMessages();
   }
 
-  /** Starts every honest replica that is stopped, and rebuilds the lost payment indexes. */
+  /** Starts every honest replica that is stopped, and resumes its index builder. */
   void restoreHonestHosts() {
     for (Host host : cluster.getHonestHosts()) {
-      host.getDisk().setPaymentIndexLost(false);
+      host.getDisk().resumeIndexBuilder();
       host.startReplica();
     }
   }

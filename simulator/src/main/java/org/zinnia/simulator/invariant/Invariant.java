@@ -86,7 +86,10 @@ public enum Invariant {
    * signature.
    */
   RESET_TAKES_NO_SEAT(Invariant::getSupermajorityBound),
-  /** A replay reads the divergent suffix, and no committed block for an id or a reference. */
+  /**
+   * A replay reads the divergent suffix. An id or a reference costs it one lookup, and no committed
+   * block.
+   */
   REPLAY_COST_IS_BOUNDED(Invariant::getSupermajorityBound),
   /** A payer who follows the documentation pays no order twice. */
   NOTHING_IS_PAID_TWICE(Invariant::getSupermajorityBound),

@@ -3,6 +3,7 @@ package org.zinnia.simulator.invariant;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
+import org.zinnia.ledger.api.KeyTableLimits;
+import org.zinnia.ledger.api.MemoryPaymentIndex;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -40,6 +43,9 @@ import org.zinnia.simulator.world.MemoryDisk;
  */
 final class ReplayAudit implements BlockSource {
 
+  /** The table evicts keys after a few entries, so the replay must decide the older ones too. */
+  private static final KeyTableLimits KEY_TABLE_LIMITS = new KeyTableLimits(4, 1, 8);
+
   private record Result(BlockHeader header, EntryContent content, Outcome outcome) {}
 
   private final Cluster cluster;
@@ -48,6 +54,8 @@ final class ReplayAudit implements BlockSource {
   private final EpochHistory history;
   private final List<EpochRecord> records;
   private final Ledger ledger;
+  private final MemoryPaymentIndex payments = new MemoryPaymentIndex();
+  private final CountingPaymentIndex index = new CountingPaymentIndex(payments);
   private final List<Result> results = new ArrayList<>();
   private final ListMultimap<EntryKey, Result> resultsByKey = ArrayListMultimap.create();
 
@@ -63,7 +71,8 @@ final class ReplayAudit implements BlockSource {
     disk = reference.getDisk();
     history = reference.getReplica().getHead().history();
     records = history.getRecords();
-    ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier());
+    ledger = Ledger.fromGenesis(history.getGenesis(), history.getVerifier(), KEY_TABLE_LIMITS);
+    ledger.setPaymentIndex(index);
   }
 
   void checkReplays(Collection<BlockId> checkpoints) {
@@ -141,7 +150,13 @@ final class ReplayAudit implements BlockSource {
         readLimit += computeReadLimit(record);
         ledger.beginEpoch(record, history, this);
       }
-      ledger.executeCertified(block);
+      if (ledger.isReplaying()) {
+        executeReplayBlock(block);
+      } else {
+        ledger.executeCertified(block);
+      }
+      payments.addBlock(block);
+      ledger.setIndexedHeight(ledger.getHeight());
       for (Result result : listResults(block)) {
         results.add(result);
         resultsByKey.put(result.content.getKey(), result);
@@ -154,6 +169,23 @@ final class ReplayAudit implements BlockSource {
         () ->
             "the replays read %d committed blocks, expected at most %d"
                 .formatted(committedReadCount, limit));
+  }
+
+  /** Decides the ids and references again, without the read-ahead that the replicas have used. */
+  private void executeReplayBlock(FullBlock block) {
+    long height = block.getHeader().height();
+    long earlierLookupCount = index.getLookupCount();
+    Invariant.LEDGER_IS_CORRECT.check(
+        options,
+        Arrays.equals(ledger.executeAudited(block), block.getOutcomes()),
+        () -> "the replay block at height %d has other outcomes in the audit".formatted(height));
+    long lookupCount = index.getLookupCount() - earlierLookupCount;
+    Invariant.REPLAY_COST_IS_BOUNDED.check(
+        options,
+        lookupCount <= block.getOutcomes().length,
+        () ->
+            "the replay block at height %d made %d lookups for %d entries"
+                .formatted(height, lookupCount, block.getOutcomes().length));
   }
 
   private long computeReadLimit(EpochRecord record) {

@@ -50,12 +50,16 @@ final class ChainContent {
     }
   }
 
-  void commitBlock(BlockId id, FullBlock block) {
+  /** The payment index gets the keys of {@code indexedBlock}. */
+  void commitBlock(BlockId id, FullBlock block, FullBlock indexedBlock) {
     BlockId tip = getTip();
     checkUsage(
         tip == null ? id.height() == 0 : block.getHeader().getParentId().equals(tip),
         "commitBlock",
         id);
+    if (indexedBlocks.put(id.height(), indexedBlock) == null) {
+      addPayments(indexedBlock);
+    }
     addCommitted(id, block);
   }
 
@@ -112,6 +116,20 @@ final class ChainContent {
     payments.forgetPayments(height);
   }
 
+  void losePaymentIndex() {
+    BlockId tip = getTip();
+    if (tip != null) {
+      indexedBlocks.clear();
+      payments.reset(tip.height());
+    }
+  }
+
+  /** Returns null if the index has every retained block, or the chain lacks the next lower one. */
+  @Nullable BlockId findHighestUnindexedId() {
+    long height = payments.getStatus().lowestHeight() - 1;
+    return height > Math.max(0, forgottenHeight) ? committedIds.get(height) : null;
+  }
+
   @Nullable BlockId getTip() {
     return committedIds.isEmpty() ? null : committedIds.lastEntry().getValue();
   }
@@ -143,9 +161,7 @@ final class ChainContent {
   private void addCommitted(BlockId id, FullBlock block) {
     blocks.put(id, block);
     committedIds.put(id.height(), id);
-    if (indexedBlocks.put(id.height(), block) == null) {
-      addPayments(block);
-    }
+    indexedBlocks.putIfAbsent(id.height(), block);
     extendPayments();
     block.visitResults(
         (batch, index, _, _) -> {

@@ -31,16 +31,20 @@ import org.zinnia.protocol.hash.MerkleFrontier;
  */
 public final class MemoryDisk implements ChainStore {
   private static final int BACKLOG_MILLIS = 40;
+  private static final int INDEX_BUILDER_BLOCK_COUNT = 4;
 
   private final List<Consumer<ChainContent>> writes;
   private final Set<BlockId> failingReads = new HashSet<>();
   private final Set<BlockId> detectedDamage = new LinkedHashSet<>();
   private final Set<BlockId> readIds = new HashSet<>();
   private ChainContent content = new ChainContent();
-  private final LosablePaymentIndex paymentIndex = new LosablePaymentIndex(() -> content);
+  private final DiskPaymentIndex paymentIndex = new DiskPaymentIndex(() -> content);
   private final MemoryPaymentRuns paymentRuns =
       new MemoryPaymentRuns(() -> content, this::applyWrite);
   private final Map<BlockId, Integer> writeCountsAfterPut = new HashMap<>();
+  private final Map<BlockId, FullBlock> preparedBlocks = new HashMap<>();
+  private long preparedCommitCount;
+  private boolean isIndexBuilderPaused;
   private int durableWriteCount;
   private boolean hasDeclinedRestartSnapshot;
   private int stallMillis;
@@ -193,6 +197,7 @@ public final class MemoryDisk implements ChainStore {
     }
     syncWriteCount = -1;
     offeredSnapshot = null;
+    preparedBlocks.clear();
     failingReads.clear();
     detectedDamage.clear();
     keepWrites(keptCount);
@@ -260,8 +265,21 @@ public final class MemoryDisk implements ChainStore {
   }
 
   @Override
+  public void prepareCommit(BlockId id, FullBlock block) {
+    preparedBlocks.put(id, block);
+  }
+
+  /** As in a node, the index takes the keys of a prepared block from {@link #prepareCommit}. */
+  @Override
   public void commitBlock(BlockId id, FullBlock block) {
-    applyWrite(target -> target.commitBlock(id, block));
+    FullBlock prepared = preparedBlocks.remove(id);
+    preparedCommitCount += prepared == null ? 0 : 1;
+    applyWrite(target -> target.commitBlock(id, block, prepared == null ? block : prepared));
+  }
+
+  /** Returns how many commits had a {@link #prepareCommit}. */
+  public long getPreparedCommitCount() {
+    return preparedCommitCount;
   }
 
   @Override
@@ -329,9 +347,37 @@ public final class MemoryDisk implements ChainStore {
     return paymentRuns;
   }
 
-  /** A lost payment index answers no lookup, also after a crash, until it is rebuilt. */
-  public void setPaymentIndexLost(boolean isLost) {
-    paymentIndex.setLost(isLost);
+  /** Returns how many ids the lookups of batches have found. Each costs a node one disk read. */
+  public long getFoundIdCount() {
+    return paymentIndex.getFoundIdCount();
+  }
+
+  /**
+   * Deletes the keys of all committed blocks. Until {@link #resumeIndexBuilder}, only the runs that
+   * the replica fetches from its peers restore them.
+   */
+  public void losePaymentIndex() {
+    isIndexBuilderPaused = true;
+    applyWrite(ChainContent::losePaymentIndex);
+  }
+
+  public void resumeIndexBuilder() {
+    isIndexBuilderPaused = false;
+  }
+
+  /**
+   * Indexes the blocks below the index's lowest height, as a node's builder does. It stops at a
+   * block that is not backfilled or unreadable, which only the replica can fetch.
+   */
+  void runIndexBuilder() {
+    for (int count = 0; count < INDEX_BUILDER_BLOCK_COUNT && !isIndexBuilderPaused; count++) {
+      BlockId id = content.findHighestUnindexedId();
+      FullBlock block = id == null ? null : getBlock(id);
+      if (block == null) {
+        return;
+      }
+      applyWrite(target -> target.indexBlocks(List.of(block)));
+    }
   }
 
   /** An archived entry index is in an object store that does not answer. */

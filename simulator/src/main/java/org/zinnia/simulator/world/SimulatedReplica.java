@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.Replica;
 import org.zinnia.consensus.api.ChainHead;
@@ -52,6 +54,11 @@ final class SimulatedReplica implements Environment, ReplicaListener {
   private final long clockOffsetMillis;
   private final Set<PublicKey> connectedPeers = new HashSet<>();
   private final Deque<Runnable> deferredEvents = new ArrayDeque<>();
+  private final Deque<Runnable> sharedWork = new ArrayDeque<>();
+
+  /** Shared work changes no result, so its schedule must not change the run's other choices. */
+  private final RandomGenerator sharedWorkRandom;
+
   private final Replica replica;
   private final ProcessChain chain;
   private final BranchRegistry branches;
@@ -71,6 +78,7 @@ final class SimulatedReplica implements Environment, ReplicaListener {
     scheduler = cluster.getScheduler();
     trace = cluster.getTrace();
     clockOffsetMillis = cluster.getRandom().nextInt(MAXIMUM_CLOCK_SKEW_MILLIS);
+    sharedWorkRandom = new SplittableRandom(cluster.getOptions().seed() + clockOffsetMillis);
     adversary =
         host.isMalicious()
             ? new Adversary(
@@ -259,6 +267,18 @@ final class SimulatedReplica implements Environment, ReplicaListener {
         });
   }
 
+  /** Runs {@code work} before the caller does it, between later events, both, or never. */
+  @Override
+  public void shareWork(Runnable work) {
+    if (sharedWorkRandom.nextBoolean()) {
+      cluster.getCoverage().countEvent("WORK_SHARED");
+      work.run();
+    }
+    if (sharedWorkRandom.nextBoolean()) {
+      sharedWork.addLast(work);
+    }
+  }
+
   @Override
   public void onBlockCommitted(FullBlock block, @Nullable MerkleTree results) {
     BlockHeader header = block.getHeader();
@@ -340,6 +360,10 @@ final class SimulatedReplica implements Environment, ReplicaListener {
 
   private void runTasks() {
     hasScheduledTasks = false;
+    while (!sharedWork.isEmpty() && sharedWorkRandom.nextBoolean()) {
+      sharedWork.removeFirst().run();
+    }
+    host.getDisk().runIndexBuilder();
     long dueMillis =
         Math.max(replica.runTasks() - clockOffsetMillis, scheduler.getTimeMillis() + 1);
     if (dueMillis < timerMillis) {

@@ -49,7 +49,7 @@ class ClientEpochChangeTest {
     GatewayClient client = LibraryClients.openClient(network, 0);
     Submission duplicate = client.submit("b", paid.operation(), Instant.EPOCH);
     script.runUntil(duplicate::isSavedResultDone);
-    setIndexesLost(true);
+    script.cluster.getHosts().forEach(host -> host.getDisk().losePaymentIndex());
     script.healNetwork();
     script.simulation.runFor(5_000);
     assertThat(duplicate.isFinalResultDone()).isFalse();
@@ -58,7 +58,7 @@ class ClientEpochChangeTest {
     script.runUntil(() -> client.getStatus().epoch() == 1);
 
     assertThat(duplicate.isSavedResultDone()).isFalse();
-    setIndexesLost(false);
+    script.cluster.getHosts().forEach(host -> host.getDisk().resumeIndexBuilder());
     script.runUntil(duplicate::isFinalResultDone);
     assertThat(duplicate.getCurrentResult().payingReceipt().content()).isEqualTo(paid);
   }
@@ -83,9 +83,5 @@ class ClientEpochChangeTest {
     script.runUntil(result::isDone);
 
     assertThat(result.join().receipt().content()).isEqualTo(HiddenLock.TRANSFER);
-  }
-
-  private void setIndexesLost(boolean isLost) {
-    script.cluster.getHosts().forEach(host -> host.getDisk().setPaymentIndexLost(isLost));
   }
 }
