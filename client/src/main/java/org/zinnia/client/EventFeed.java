@@ -326,7 +326,11 @@ public final class EventFeed implements AutoCloseable {
     FeedVerifier.VerifiedBatch last;
     do {
       last = Objects.requireNonNull(stream.takeBatch());
-      last = isTrusted ? last : last.omitUnprovenReversals(mode);
+      if (!isTrusted) {
+        last =
+            last.omitUnprovenReversals(
+                mode == FeedMode.SAVED && !tracker.canDeferReversals(last, history));
+      }
       tracker.detectRewind(last, history);
       mayRepeat |= tracker.isRepeating(last) || tracker.overlapsOtherBranch(last, history);
       tracker.recordBatch(last, selector.getBank(), isTrusted, history);

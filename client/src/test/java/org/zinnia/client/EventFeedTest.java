@@ -296,6 +296,81 @@ class EventFeedTest {
         .isEqualTo(expectedReversals);
   }
 
+  /**
+   * Replica 2 delivers a reversal. In a later call, replica 3 sends it again without its current
+   * receipt, after a batch that changes the segment or under another tip of the same branch.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"same segment", "removed segment", "lower segment", "other tip"})
+  void acceptsNoRepeatedReversalWithoutItsCurrentReceipt(String variant) throws Exception {
+    MockChain fork = replicas.chain.copyBranch();
+    creditBankTwo(7);
+    creditBankTwo(8);
+    replicas.chain.recoverFromFork(2);
+    creditBankTwo(9);
+    replicas.chain.certifyCheckpoint();
+    Receipt current = replicas.chain.findReceipt(1);
+    fork.appendBlock(MockChain.createContent(10, MockChain.createTransfer(1)), Outcome.APPLIED);
+    fork.appendBlock(MockChain.createContent(11, MockChain.createTransfer(1)), Outcome.APPLIED);
+    fork.appendBlock(current.content(), Outcome.APPLIED);
+    fork.appendBlock(MockChain.createContent(12, MockChain.createTransfer(1)), Outcome.APPLIED);
+    Receipt displaced = fork.findReceipt(1);
+    BlockProof tip = fork.findReceipt(12).blockProof();
+    var descendant = new BlockProof.Descendant(tip.header(), fork.buildHistory(4).getPath(3));
+    Receipt underTip =
+        new Receipt(
+            displaced.content(),
+            Outcome.APPLIED,
+            0,
+            List.of(),
+            new BlockProof(displaced.blockProof().header(), descendant, tip.certificate()));
+    var segment =
+        Wire.EventCursor.SegmentPosition.newBuilder()
+            .setTipHash(WireCodec.encodeValue(tip.header().computeId().hash()))
+            .setHeight(4);
+    replicas.edits.put(
+        2,
+        batch -> {
+          if (batch.getCursor().getHeight() == 1) {
+            batch.setDisplaced(
+                createWithdrawal(underTip)
+                    .setWithdrawsEvents(false)
+                    .addCurrent(MockFeedTransport.encodeReceipt(current)));
+          }
+          batch.getCursorBuilder().clearSegments().addSegments(segment);
+          return batch;
+        });
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    readUntil(batch -> batch.completeHeight() == 3);
+
+    replicas.stoppedBanks.add(2);
+    replicas.edits.put(
+        3,
+        batch -> {
+          batch.getPassedBlockBuilder().setBlockProof(WireCodec.encodeValue(tip));
+          if (variant.equals("removed segment")) {
+            batch.getCursorBuilder().clearSegments();
+          } else if (variant.equals("lower segment")) {
+            batch.getCursorBuilder().clearSegments().addSegments(segment.clone().setHeight(2));
+          }
+          return batch;
+        });
+    creditBankTwo(10);
+    feed = openFeedOfBankTwo(readUntil(batch -> batch.deliveredHeight() == 4).cursor());
+    Receipt repeated = variant.equals("other tip") ? displaced : underTip;
+    replicas.edits.put(
+        3, batch -> batch.setDisplaced(createWithdrawal(repeated).setWithdrawsEvents(false)));
+    creditBankTwo(11);
+    readUntil(batch -> batch.deliveredHeight() == 5);
+    replicas.edits.put(3, UnaryOperator.identity());
+    replicas.stoppedBanks.clear();
+    readUntil(batch -> batch.completeHeight() == 5);
+
+    assertThat(batches.stream().flatMap(batch -> batch.reversals().stream()))
+        .extracting(proof -> proof.getDisposition().name())
+        .containsExactly("KEPT");
+  }
+
   /** An honest replica would take the segment for delivered reversals after a recovery. */
   @Test
   void acceptsNoSegmentOnABranchThatIsNotProvenDisplaced() throws Exception {

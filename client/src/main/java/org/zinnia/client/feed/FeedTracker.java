@@ -195,6 +195,17 @@ public final class FeedTracker {
   }
 
   /**
+   * Returns whether the reversals in {@code batch} can be repeats under another tip, and the
+   * delivered position is on no displaced branch whose events they could withdraw. No audit
+   * corrects a repeat, because the confirmed mark can be past the original.
+   */
+  public boolean canDeferReversals(FeedVerifier.VerifiedBatch batch, EpochHistory history) {
+    Wire.EventCursor position = getDeliveredPosition();
+    return overlapsOtherBranch(batch, history)
+        && (position.getBlockHash().isEmpty() || isSurviving(position, history));
+  }
+
+  /**
    * Call this before {@link #isRepeating} for {@code batch}. Nothing proves that a recovery has
    * displaced the final blocks that a replica passes again.
    */

@@ -3,12 +3,15 @@ package org.zinnia.client.feed;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.grpc.Wire;
@@ -35,6 +38,10 @@ import org.zinnia.protocol.receipt.ReversalProof;
  */
 public final class FeedVerifier {
   public static final int MAXIMUM_UNLISTED_SEGMENT_COUNT = 128;
+
+  private static final Comparator<Wire.EventCursor.SegmentPosition> SEGMENT_ORDER =
+      Comparator.comparingLong(Wire.EventCursor.SegmentPosition::getHeight)
+          .thenComparingInt(Wire.EventCursor.SegmentPosition::getLeafIndex);
 
   /**
    * A batch that has passed every check.
@@ -68,15 +75,17 @@ public final class FeedVerifier {
      * Returns the batch as a feed takes it from an untrusted replica. That can remove the current
      * receipt of a kept entry, and the trusted one then has no reversal that corrects it, except
      * for the events of a saved feed. An audit delivers the true ones that this omits.
+     *
+     * @param keepsEventReversals whether to keep those of applied transfers
      */
-    public VerifiedBatch omitUnprovenReversals(FeedMode mode) {
+    public VerifiedBatch omitUnprovenReversals(boolean keepsEventReversals) {
       return new VerifiedBatch(
           transfers,
           reversals.stream()
               .filter(
                   reversal ->
                       reversal.current() != null
-                          || (mode == FeedMode.SAVED
+                          || (keepsEventReversals
                               && isAppliedTransfer(reversal.displacedReceipt())))
               .toList(),
           withdrawsEvents,
@@ -216,7 +225,8 @@ public final class FeedVerifier {
             blockProof.header(),
             mode == FeedMode.WITH_OPENINGS ? blockProof.certificate().getBlockId() : null);
     List<ReversalProof> reversals = new ArrayList<>();
-    int lastLeafIndex = reversedLeafIndexes.getOrDefault(key, -1);
+    int lastLeafIndex =
+        Math.max(reversedLeafIndexes.getOrDefault(key, -1), findLastPassedLeafIndex(blockProof));
     for (int index = 0; index < displacedBlock.receipts().size(); index++) {
       Receipt displaced = displacedBlock.receipts().get(index);
       boolean isOwnEntry =
@@ -251,6 +261,21 @@ public final class FeedVerifier {
       reversedLeafIndexes.put(key, lastLeafIndex);
     }
     return reversals;
+  }
+
+  /**
+   * Returns the last leaf index of {@code displaced} that the position's segment for its certified
+   * tip has passed, or -1. An honest replica continues after that leaf.
+   */
+  private int findLastPassedLeafIndex(BlockProof displaced) {
+    ByteString tip = WireCodec.encodeValue(displaced.certificate().getBlockId().hash());
+    long parentHeight = displaced.header().height() - 1;
+    for (Wire.EventCursor.SegmentPosition segment : position.getSegmentsList()) {
+      if (segment.getTipHash().equals(tip) && segment.getHeight() >= parentHeight) {
+        return segment.getHeight() == parentHeight ? segment.getLeafIndex() - 1 : Integer.MAX_VALUE;
+      }
+    }
+    return -1;
   }
 
   private Wire.EventCursor computePosition(
@@ -382,24 +407,27 @@ public final class FeedVerifier {
 
   /**
    * A segment can begin or advance only on a branch that is proven displaced. One on the feed's
-   * present branch would make an honest replica skip its reversals after a later recovery.
+   * present branch would make an honest replica skip its reversals after a later recovery. A
+   * replica cannot remove or lower a segment, because the feed would then accept its reversals
+   * again.
    */
   private List<Wire.EventCursor.SegmentPosition> selectProvenSegments(
       Wire.EventCursor claimed, EpochHistory history) {
     Set<ByteString> listedTips = collectListedTips(history);
-    Map<ByteString, Wire.EventCursor.SegmentPosition> previousByTip = new HashMap<>();
-    position.getSegmentsList().forEach(segment -> previousByTip.put(segment.getTipHash(), segment));
-    List<Wire.EventCursor.SegmentPosition> segments = new ArrayList<>();
+    Map<ByteString, Wire.EventCursor.SegmentPosition> segmentsByTip = new LinkedHashMap<>();
+    position.getSegmentsList().forEach(segment -> segmentsByTip.put(segment.getTipHash(), segment));
     for (Wire.EventCursor.SegmentPosition segment : claimed.getSegmentsList()) {
       ByteString tip = segment.getTipHash();
-      Wire.EventCursor.SegmentPosition previous = previousByTip.remove(tip);
-      if (listedTips.contains(tip) || provenTips.contains(tip)) {
-        segments.add(segment);
-      } else if (previous != null) {
-        segments.add(previous);
+      // Reinsertion keeps the claimed order, by which copySegments drops unlisted segments.
+      Wire.EventCursor.SegmentPosition previous = segmentsByTip.remove(tip);
+      if (previous != null) {
+        segmentsByTip.put(tip, previous);
+      }
+      if (segment.getLeafIndex() >= 0 && (listedTips.contains(tip) || provenTips.contains(tip))) {
+        segmentsByTip.merge(tip, segment, BinaryOperator.maxBy(SEGMENT_ORDER));
       }
     }
-    return segments;
+    return List.copyOf(segmentsByTip.values());
   }
 
   /**
