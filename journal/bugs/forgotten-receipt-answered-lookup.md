@@ -19,3 +19,10 @@
 **Test.** `ReusedKeyTest`.
 
 **Cost.** A lookup of a payment that is over five minutes old takes one more round trip, with `f` small calls for each 4,096 keys. While no replica is current, it needs `n - f` stale ones, where one sufficed. A file that is repeated after the retention with a new creation time now always pays again, as the manual says; before, the remains of the index sometimes stopped it.
+
+## What a test of the fix found
+
+An independent test of this fix found two more bugs, on real processes.
+
+- **A later use answered an expired order.** A paid order that was repeated after the retention got the final cancel of a newer order with its key. The fix had excluded only earlier uses. An order expires before its id is forgotten, so a lookup with a creation time now also ignores a cancel or a rejection from a block in which the order had expired, and the order ends as `TOO_OLD`. Ignoring payments too failed the repeat of a message without a time zone. So an expired order still reads as paid if a later one with its key and values was.
+- **The fix stalled a duplicate at a client that reaches one replica.** The payment behind it needed `f + 1` replicas once it was five minutes old. The duplicate's own header proves that a payment above its horizon was retained, so that needs no call.

@@ -152,7 +152,8 @@ public final class QueryClient {
   /**
    * Like {@link #findPayment(String)}, for an order that the ledger may have forgotten. Replicas
    * then also search what remains of their older index. A forgotten entry from over five minutes
-   * before {@code createdAt} is of another order, and is not returned.
+   * before {@code createdAt} is of another order, and is not returned. Nor is a cancel or a
+   * rejection from a block in which this order had expired.
    */
   public PaymentLookup findPayment(String idempotencyKey, Instant createdAt) {
     return findPayment(EntryId.fromKey(idempotencyKey), createdAt);

@@ -6,8 +6,10 @@ import static org.zinnia.client.MockChain.createTransfer;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 class ReusedKeyTest {
@@ -92,6 +94,42 @@ class ReusedKeyTest {
       process.awaitFailure(
           process.openClient().submit("payroll", createTransfer(5), createdAt),
           OrderTooOldException.class);
+    }
+  }
+
+  @Test
+  void givesAnExpiredOrderNoResultOfALaterUseOfItsKey() {
+    cluster.chain.executeEntry(createContent("payroll", createTransfer(5)));
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.executeEntry(createContent("payroll", new Operation.Cancel()));
+    var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
+
+    assertThat(queries.findPayment("payroll", Instant.EPOCH).receipt()).isNull();
+    try (var process = new SimulatedProcess(cluster)) {
+      process.awaitFailure(
+          process.openClient().submit("payroll", createTransfer(5), Instant.EPOCH),
+          OrderTooOldException.class);
+    }
+  }
+
+  @Test
+  void findsTheOldPaymentOfADuplicateAtOneReplica() {
+    Operation.Transfer values = createTransfer(5);
+    var transfer =
+        new Operation.Transfer(
+            values.debitAccount(), values.creditAccount(), values.amount(), new UUID(1, 2));
+    Receipt payment = cluster.chain.executeEntry(createContent("first", transfer));
+    cluster.replicas.stream().skip(1).forEach(replica -> replica.isSyncing = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 6; minute++) {
+        process.runFor(60_000);
+      }
+
+      var result =
+          process.awaitFinal(process.openClient().submit("second", transfer, Instant.EPOCH));
+
+      assertThat(result.payingReceipt().content()).isEqualTo(payment.content());
     }
   }
 

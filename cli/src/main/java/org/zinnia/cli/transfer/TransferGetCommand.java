@@ -138,8 +138,16 @@ final class TransferGetCommand extends ResultCommand {
         queries.getTransfer(key.id().isSequence() ? key.owner() : caller.getGatewayId(), key.id());
     Receipt receipt = reading == null ? null : reading.receipt();
     if (!key.id().isSequence()
-        && (receipt == null || receipt.content().operation() instanceof Operation.Import)) {
-      // This also follows an import, and searches the archive for an order with a creation time.
+        && (receipt == null
+            || receipt.content().operation() instanceof Operation.Import
+            || (createdAt != null
+                && receipt
+                    .blockProof()
+                    .header()
+                    .getHorizon()
+                    .isExpired(createdAt.toEpochMilli())))) {
+      // This also follows an import. For an order with a creation time, it searches the archive
+      // and ignores a later use of the key.
       return new Reading(queries.findPayment(key.id(), createdAt).getResult(), null);
     }
     return new Reading(

@@ -1,6 +1,7 @@
 package org.zinnia.client.read;
 
 import java.time.Duration;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -11,6 +12,16 @@ public final class KeyReuse {
   private static final long MINIMUM_RETENTION_MILLIS = Duration.ofMinutes(5).toMillis();
 
   private KeyReuse() {}
+
+  /**
+   * An order expires before its id is forgotten, so only a block in which it has expired can hold a
+   * later use. An applied entry is still a result: it invites no second payment, its values are
+   * compared, and a message without a time zone states only its earliest time.
+   */
+  public static boolean canBeOfLaterOrder(Receipt receipt, long createdMillis) {
+    return receipt.blockProof().header().getHorizon().isExpired(createdMillis)
+        && receipt.outcome() != Outcome.APPLIED;
+  }
 
   /** Returns whether the ledger can have forgotten {@code receipt} by {@code timeMillis}. */
   public static boolean canBeForgotten(Receipt receipt, long timeMillis) {

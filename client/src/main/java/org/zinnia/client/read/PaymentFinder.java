@@ -127,7 +127,7 @@ public final class PaymentFinder {
           if (isEarlier) {
             earlierIds.add(receipt.content().id());
           }
-          return !isEarlier;
+          return !isEarlier && !KeyReuse.canBeOfLaterOrder(receipt, createdMillis);
         };
     return findInBatches(ids, batch -> findIdsWithForgotten(batch, isOfOrder))
         .thenCompose(
@@ -176,7 +176,10 @@ public final class PaymentFinder {
             references,
             batch ->
                 findReferences(
-                    batch, getListOrder(), receipt -> isOwn(receipt) || isReceived(receipt)))
+                    batch,
+                    getListOrder(),
+                    receipt -> false,
+                    receipt -> isOwn(receipt) || isReceived(receipt)))
         .thenApply(PaymentFinder::createLookups);
   }
 
@@ -188,7 +191,8 @@ public final class PaymentFinder {
         receipt ->
             receipt.content().getKey().getBank() == payingBank
                 && (isOwn(receipt) || isReceived(receipt));
-    return findInBatches(references, batch -> findReferences(batch, null, filter))
+    return findInBatches(
+            references, batch -> findReferences(batch, null, this::canBeForgotten, filter))
         .thenApply(PaymentFinder::createLookups);
   }
 
@@ -210,12 +214,21 @@ public final class PaymentFinder {
     return searchIds(ids, Wire.FindPaymentsRequest.getDefaultInstance(), this::isOwn);
   }
 
-  /** Finds the bank's own payment of each reference; at most as many as one request holds. */
+  /**
+   * Finds the bank's own payment behind each duplicate; at most as many as one request holds. The
+   * header of a duplicate proves that a payment above its horizon was retained.
+   */
   public List<CompletableFuture<ReplicaSearch.Answer>> findPayingReceipts(
-      List<UUID> references, boolean requiresFinal) {
+      List<Receipt> duplicates, boolean requiresFinal) {
+    long horizonHeight =
+        duplicates.stream()
+            .mapToLong(duplicate -> duplicate.blockProof().header().getHorizon().height())
+            .max()
+            .orElse(0);
     return findReferences(
-        references,
+        duplicates.stream().map(PaymentFinder::getReference).toList(),
         null,
+        receipt -> receipt.blockProof().header().height() <= horizonHeight,
         receipt -> {
           InvalidDataException.require(
               !requiresFinal || !isOwn(receipt) || runtime.isFinalInHistory(receipt.blockProof()),
@@ -237,11 +250,7 @@ public final class PaymentFinder {
 
   private List<CompletableFuture<ReplicaSearch.Answer>> findSequences(List<EntryKey> oldKeys) {
     return searchReplicas(
-        oldKeys,
-        CONCURRENT_ENTRY_COUNT,
-        null,
-        /* requiresRetained= */ false,
-        this::requestOldEntries);
+        oldKeys, CONCURRENT_ENTRY_COUNT, null, receipt -> false, this::requestOldEntries);
   }
 
   private CompletableFuture<List<PaymentLookup>> replaceImports(
@@ -325,7 +334,7 @@ public final class PaymentFinder {
         ids,
         Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
         null,
-        /* requiresRetained= */ !options.getWithForgotten(),
+        receipt -> !options.getWithForgotten() && canBeForgotten(receipt),
         (bank, openIds) ->
             requestPayments(
                 bank,
@@ -337,12 +346,15 @@ public final class PaymentFinder {
 
   /** {@code listOrder} is null if {@code filter} accepts the payments of only one bank. */
   private List<CompletableFuture<ReplicaSearch.Answer>> findReferences(
-      List<UUID> references, @Nullable Comparator<Receipt> listOrder, Predicate<Receipt> filter) {
+      List<UUID> references,
+      @Nullable Comparator<Receipt> listOrder,
+      Predicate<Receipt> needsRetentionCheck,
+      Predicate<Receipt> filter) {
     return searchReplicas(
         references,
         Limits.MAXIMUM_REQUEST_ENTRY_COUNT,
         listOrder,
-        /* requiresRetained= */ listOrder == null,
+        needsRetentionCheck,
         (bank, openReferences) -> {
           ByteBuffer bytes = ByteBuffer.allocate(openReferences.size() * 2 * Long.BYTES);
           for (UUID reference : openReferences) {
@@ -363,7 +375,7 @@ public final class PaymentFinder {
       List<K> keys,
       int maximumCallKeyCount,
       @Nullable Comparator<Receipt> listOrder,
-      boolean requiresRetained,
+      Predicate<Receipt> needsRetentionCheck,
       BiFunction<Integer, List<K>, CompletableFuture<ReplicaSearch.Reply<K>>> call) {
     int faultBound =
         isPinned ? 0 : Thresholds.getFaultBound(runtime.getHistory().getCommittee().getSize());
@@ -371,7 +383,7 @@ public final class PaymentFinder {
         new ReplicaSearch.Scope(caller, bankLister.get(), faultBound, isCancelled);
     return new ReplicaSearch<>(
             scope,
-            new ReplicaSearch.Query<>(maximumCallKeyCount, listOrder, requiresRetained, call))
+            new ReplicaSearch.Query<>(maximumCallKeyCount, listOrder, needsRetentionCheck, call))
         .start(keys);
   }
 
@@ -515,6 +527,10 @@ public final class PaymentFinder {
   private void acceptView(int bank, Wire.ReplicaView view) {
     caller.acceptView(bank, view);
     QueryRouter.requireSeat(view, isPinned);
+  }
+
+  private boolean canBeForgotten(Receipt receipt) {
+    return KeyReuse.canBeForgotten(receipt, runtime.getClock().millis());
   }
 
   private boolean isOwn(Receipt receipt) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientLoop;
 import org.zinnia.client.UnavailableException;
@@ -76,13 +77,13 @@ public final class ReplicaSearch<K> {
 
   /**
    * @param listOrder sorts the receipts of a key that can have several; null if it has at most one
-   * @param requiresRetained whether that one receipt counts only while the ledger retains it. A
+   * @param needsRetentionCheck whether that one receipt counts only if the ledger retains it. A
    *     call can then have no keys.
    */
   record Query<K>(
       int maximumCallKeyCount,
       @Nullable Comparator<Receipt> listOrder,
-      boolean requiresRetained,
+      Predicate<Receipt> needsRetentionCheck,
       BiFunction<Integer, List<K>, CompletableFuture<Reply<K>>> callStarter) {}
 
   private record Position(long height, int leafIndex) {
@@ -295,7 +296,6 @@ public final class ReplicaSearch<K> {
       failures.addValidResponse(bank);
     }
     claims.addClaim(bank, reply.forgottenHeight, isStale);
-    long nowMillis = runtime.getClock().millis();
     for (K key : keys) {
       OpenKey open = openKeys.get(key);
       if (open == null || reply.unansweredKeys.contains(key)) {
@@ -308,7 +308,7 @@ public final class ReplicaSearch<K> {
         if (isStale && !isFinal(receipt)) {
           continue;
         }
-        if (!query.requiresRetained || !KeyReuse.canBeForgotten(receipt, nowMillis)) {
+        if (!query.needsRetentionCheck.test(receipt)) {
           open.receipts.merge(
               Position.of(receipt), receipt, (known, next) -> isFinal(known) ? known : next);
         } else if (Position.of(receipt).height > open.getOldHeight()) {

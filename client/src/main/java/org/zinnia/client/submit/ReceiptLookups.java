@@ -89,7 +89,7 @@ final class ReceiptLookups {
             submission.getState() == state && getReceipt(submission).isDuplicateTransfer(),
         batch ->
             finder.findPayingReceipts(
-                batch.stream().map(next -> PaymentFinder.getReference(getReceipt(next))).toList(),
+                batch.stream().map(ReceiptLookups::getReceipt).toList(),
                 /* requiresFinal= */ state == State.LINKING),
         this::acceptPayingReceipt);
   }
@@ -100,9 +100,11 @@ final class ReceiptLookups {
     batch.forEach(order -> creationTimes.merge(order.getId(), order.getCreatedMillis(), Math::max));
     return finder.findIdsWithForgotten(
         batch.stream().map(TrackedSubmission::getId).toList(),
-        receipt ->
-            !KeyReuse.canBeForgotten(
-                receipt, creationTimes.getOrDefault(receipt.content().id(), Long.MAX_VALUE)));
+        receipt -> {
+          long createdMillis = creationTimes.getOrDefault(receipt.content().id(), Long.MAX_VALUE);
+          return !KeyReuse.canBeForgotten(receipt, createdMillis)
+              && !KeyReuse.canBeOfLaterOrder(receipt, createdMillis);
+        });
   }
 
   private boolean acceptExpiredOrder(TrackedSubmission submission, ReplicaSearch.Answer answer) {
