@@ -156,6 +156,32 @@ class RecordDownloadTest {
     }
   }
 
+  /** With a minute between the attempts, the fourth would come after the timeout. */
+  @Test
+  void retriesTheDownloadSoonWhileAnOrderWaitsForIt() {
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.closeEpoch();
+    var attemptCount = new AtomicInteger();
+    RecordSource source =
+        (compact, _) -> {
+          if (attemptCount.incrementAndGet() < 4) {
+            throw new MissingRecordsException("outage");
+          }
+          return compact.mergeHistory(cluster.chain.getHistory());
+        };
+    setRecordSelection(_ -> List.of());
+
+    try (var compact = new ClientRuntime(createAnchor().withRecordSource(source));
+        var client = GatewayClient.builder(compact, MockChain.createCredentials()).open()) {
+      assertThat(
+              client.submit("waiting", createTransfer(1), Instant.EPOCH.plusSeconds(1)).getSaved())
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withCauseInstanceOf(OrderTooOldException.class);
+      assertThat(attemptCount).hasValueGreaterThanOrEqualTo(4);
+    }
+  }
+
   private void payWhileRecordsLoad(Function<GatewayClient, Submission> followOldOrder)
       throws Exception {
     var loadStart = new CountDownLatch(1);

@@ -44,6 +44,9 @@ public final class EpochFollower {
 
   private static final Duration PREFETCH_RETRY_DELAY = Duration.ofMinutes(1);
 
+  /** Applies once an order waits for the records. */
+  private static final Duration REQUESTED_RETRY_DELAY = Duration.ofSeconds(1);
+
   private final EpochHistory anchor;
   private final Thread prefetcher =
       Thread.ofPlatform().name("zinnia-client-prefetch").daemon().unstarted(this::prefetchRecords);
@@ -233,7 +236,9 @@ public final class EpochFollower {
     try {
       prefetchRequest.await(PREFETCH_DELAY.toMillis(), TimeUnit.MILLISECONDS);
       while (!tryLoadingRecords() && anchorConflict == null) {
-        Thread.sleep(PREFETCH_RETRY_DELAY);
+        if (prefetchRequest.await(PREFETCH_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+          Thread.sleep(REQUESTED_RETRY_DELAY);
+        }
       }
     } catch (InterruptedException exception) {
       // The runtime is closed.
