@@ -30,4 +30,31 @@ The same block can also come under the certificate of another tip, and nothing s
 
 **Cost.** One search of the cursor's segments for each batch with reversals. A true reversal under an overlapping tip waits for the audit, and costs a second pass.
 
-**Limit.** A saved feed that is still on a displaced branch needs its reversals at once. It therefore takes a repeat under another tip, with `mayRepeat`. If its own replica had delivered the original before it failed, the audit does not deliver that again. A replica that sends reversals and does not advance their segment can also cause a repeat without `mayRepeat` in the next call, but the audit corrects those. Both follow from the code, and no test shows them.
+## A reversal whose segment did not advance
+
+**Found by** reading the second fix. Only a test with mock replicas has shown it.
+
+**How it showed.** Another bank's replica sent a reversal, and left the segment out of its cursor or kept it before that reversal. In the next call it sent the reversal again, and the feed delivered it without `mayRepeat`.
+
+**Cause.** A segment advanced only as far as the replica claimed.
+
+**Fix.** The verifier also advances the segment past the last reversal of each batch. An honest replica, also of 0.4.0, claims at least that position, so its cursors do not change.
+
+**Test.** `EventFeedTest.repeatsNoReversalWhoseSegmentAReplicaDidNotAdvance`.
+
+**Cost.** One more map update for each batch with reversals.
+
+**Limit.** A cursor keeps 128 segments that no decision lists. A replica that can prove more displaced tips can still evict one, and repeat its reversals. No test shows this.
+
+## Two cases that stay open
+
+In both, a saved feed reports a paid transfer as `REVERTED` and never corrects that. The books stay right, because the surviving transfer is an event of its own. Each has a test with `@ExpectedFailure` in `EventFeedTest`, which passes if the replica includes `current`.
+
+- **A repeat on a displaced branch** (`correctsARepeatedReversalOnADisplacedBranch`). The own replica delivers a reversal, and fails before the feed has left the branch. Another one repeats it under another tip, without `current`. The batch has `mayRepeat`, but the second pass starts after the original. Holding such reversals back would also hold back an honest replica's true withdrawals, for as long as the own replica is down.
+- **A lost branch** (`correctsAReversalOfALostBranchWithoutItsCurrentReceipt`), found by an independent test of the first fix. `EventWithdrawal` takes the first valid answer to `SubmitReceipt`, which can lack `current`. No replica can list that branch, so the audit finds no difference. Asking every replica would not help while only the faulty one answers.
+
+## What would end the family
+
+One field carries two statements. "This event is displaced" has a proof, and the books need it at once. "Its payment has no other result" has no proof, yet a missing `current` means `REVERTED`. Each fix above closed one more path on which an untrusted replica can make the second statement.
+
+The feed should never report `REVERTED` on one untrusted replica's word. It should withdraw the event at once with an undetermined disposition, and keep it as unresolved. It reports the disposition once it has a current receipt, or its own replica or `f + 1` others deny one, as a lookup does for "not found". Repeats, segments and lost branches then cannot change a disposition. This needs a new disposition in the API and the HTTP gateway, and unresolved events that survive a restart, so it was not tried as a bug fix.

@@ -28,11 +28,14 @@ import org.zinnia.client.feed.FeedVerifier;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
+import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.testing.ExpectedFailure;
 
 /** The feed of bank 0, against replicas that stop, lag and lie. */
 @Timeout(60)
@@ -366,9 +369,122 @@ class EventFeedTest {
     replicas.stoppedBanks.clear();
     readUntil(batch -> batch.completeHeight() == 5);
 
-    assertThat(batches.stream().flatMap(batch -> batch.reversals().stream()))
-        .extracting(proof -> proof.getDisposition().name())
-        .containsExactly("KEPT");
+    assertThat(listDispositions()).containsExactly(Disposition.KEPT);
+  }
+
+  /** Replica 3 sends a reversal in every call, and its cursor has no segment or a lower one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoReversalWhoseSegmentAReplicaDidNotAdvance(boolean hasSegment) throws Exception {
+    creditBankTwo(7);
+    Receipt displaced = replicas.chain.findReceipt(0);
+    var tipHash = WireCodec.encodeValue(displaced.blockProof().header().computeId().hash());
+    replicas.chain.recoverFromFork(0);
+    replicas.stoppedBanks.add(2);
+    replicas.edits.put(
+        3,
+        batch -> {
+          if (hasSegment) {
+            batch.getCursorBuilder().clearSegments().addSegmentsBuilder().setTipHash(tipHash);
+          }
+          return batch.setDisplaced(createWithdrawal(displaced).setWithdrawsEvents(false));
+        });
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+
+    feed = openFeedOfBankTwo(readUntil(batch -> !batch.reversals().isEmpty()).cursor());
+    creditBankTwo(8);
+    readUntil(batch -> batch.deliveredHeight() == 1);
+
+    assertThat(listDispositions()).containsExactly(Disposition.REVERTED);
+  }
+
+  /**
+   * Replica 2 delivers a reversal, and stops before the feed has left the displaced branch. Replica
+   * 3 sends it again under another tip, without its current receipt.
+   */
+  @Test
+  @ExpectedFailure("the last disposition of the replayed transfer")
+  void correctsARepeatedReversalOnADisplacedBranch() throws Exception {
+    Receipt displaced = deliverSavedCredit();
+    creditBankTwo(8);
+    BlockProof tip = replicas.chain.findReceipt(1).blockProof();
+    var descendant =
+        new BlockProof.Descendant(tip.header(), replicas.chain.buildHistory(2).getPath(1));
+    var proof = new BlockProof(displaced.blockProof().header(), descendant, tip.certificate());
+    Receipt underTip = new Receipt(displaced.content(), Outcome.APPLIED, 0, List.of(), proof);
+    var tipHash = WireCodec.encodeValue(tip.header().computeId().hash());
+    var current = MockFeedTransport.encodeReceipt(replaySavedCredit());
+    replicas.edits.put(
+        2,
+        batch -> {
+          if (batch.getCursor().getSegmentsList().stream()
+              .noneMatch(segment -> segment.getTipHash().equals(tipHash))) {
+            batch.setDisplaced(createWithdrawal(underTip).addCurrent(current));
+            batch.getCursorBuilder().addSegmentsBuilder().setTipHash(tipHash).setHeight(1);
+          }
+          return batch;
+        });
+    readUntil(batch -> !batch.reversals().isEmpty());
+
+    replicas.stoppedBanks.add(2);
+    replicas.edits.put(3, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+    readUntil(batch -> batch.replicaBank() == 3);
+    replicas.edits.remove(3);
+    replicas.stoppedBanks.clear();
+    var displacedHash = WireCodec.encodeValue(proof.header().computeId().hash());
+    replicas.onCall =
+        (_, cursor) -> replicas.forkHeight = cursor.getBlockHash().equals(displacedHash) ? 0 : -1;
+
+    assertFeedConfirmsReplay();
+  }
+
+  /** No replica has the branch. Only replica 3 answers, and it omits the current receipt. */
+  @Test
+  @ExpectedFailure("the last disposition of the replayed transfer")
+  void correctsAReversalOfALostBranchWithoutItsCurrentReceipt() throws Exception {
+    deliverSavedCredit();
+    replaySavedCredit();
+    replicas.answersReceipts = true;
+    replicas.stoppedBanks.addAll(List.of(2, 3));
+    replicas.banksWithoutReceipts.add(2);
+    replicas.banksOmittingCurrentReceipts.add(3);
+    assertThat(readUntil(EventFeed.Batch::isFromOwnReceipts).replicaBank()).isEqualTo(3);
+
+    replicas.stoppedBanks.clear();
+    replicas.banksWithoutReceipts.clear();
+
+    assertFeedConfirmsReplay();
+  }
+
+  /** Delivers the saved credit 7 at height 1 from replica 2. */
+  private Receipt deliverSavedCredit() throws InterruptedException {
+    replicas.edits.put(2, batch -> batch.setCursor(batch.getCursorBuilder().clearFinalHeight()));
+    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    creditBankTwo(7);
+    return readUntil(batch -> batch.deliveredHeight() == 1).transfers().getFirst();
+  }
+
+  /** Displaces all blocks, and returns the receipt of credit 7 in the next epoch. */
+  private Receipt replaySavedCredit() {
+    replicas.chain.recoverFromFork(0);
+    creditBankTwo(7);
+    replicas.chain.certifyCheckpoint();
+    return replicas.chain.findReceipt(0);
+  }
+
+  private void assertFeedConfirmsReplay() throws InterruptedException {
+    creditBankTwo(9);
+    readUntil(batch -> batch.completeHeight() == 2 && !batch.isStale());
+    assertThat(listDispositions().getLast())
+        .as("the last disposition of the replayed transfer")
+        .isEqualTo(Disposition.REPLAYED);
+  }
+
+  private List<Disposition> listDispositions() {
+    return batches.stream()
+        .flatMap(batch -> batch.reversals().stream())
+        .map(ReversalProof::getDisposition)
+        .toList();
   }
 
   /** An honest replica would take the segment for delivered reversals after a recovery. */

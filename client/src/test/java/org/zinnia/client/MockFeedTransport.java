@@ -49,6 +49,10 @@ class MockFeedTransport implements FeedTransport {
   Runnable onClockRead = () -> {};
 
   final Set<Integer> banksWithoutReceipts = new HashSet<>();
+
+  /** Their answers to {@link #submitReceipt} have no current receipt. */
+  final Set<Integer> banksOmittingCurrentReceipts = new HashSet<>();
+
   long pollMillis = 100;
   long wallTimeMillis;
   int callCount;
@@ -189,9 +193,12 @@ class MockFeedTransport implements FeedTransport {
       }
       var proofs =
           hasCulprits ? getHistory().getRecords().getLast().getAllProofs() : List.<Proof>of();
-      return response
-          .setReversalProof(WireCodec.encodeValue(new ReversalProof(receipt, null, proofs, null)))
-          .build();
+      boolean includesCurrent =
+          current != null
+              && current.content().isSamePayment(receipt.content())
+              && !banksOmittingCurrentReceipts.contains(bank);
+      var reversal = new ReversalProof(receipt, null, proofs, includesCurrent ? current : null);
+      return response.setReversalProof(WireCodec.encodeValue(reversal)).build();
     };
   }
 

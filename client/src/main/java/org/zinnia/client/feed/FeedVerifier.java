@@ -153,7 +153,7 @@ public final class FeedVerifier {
       addProvenTip(WireCodec.decodeValue(batch.getPassedBlock().getBlockProof(), BlockProof::read));
     }
     Wire.EventCursor previous = position;
-    position = computePosition(batch, transfers, history);
+    position = computePosition(batch, transfers, reversals, history);
     long reversedBlockCount = reversalProgress.recordBatch(batch, position, history);
     return new VerifiedBatch(
         transfers,
@@ -279,11 +279,17 @@ public final class FeedVerifier {
   }
 
   private Wire.EventCursor computePosition(
-      Wire.EventBatch batch, List<Receipt> transfers, EpochHistory history) {
+      Wire.EventBatch batch,
+      List<Receipt> transfers,
+      List<ReversalProof> reversals,
+      EpochHistory history) {
     Wire.EventCursor claimed = batch.getCursor();
     Wire.EventCursor.Builder next = position.toBuilder().setEpoch(history.getEpoch());
     copySegments(
-        selectProvenSegments(claimed, history), next, history, MAXIMUM_UNLISTED_SEGMENT_COUNT);
+        selectProvenSegments(claimed, reversals, history),
+        next,
+        history,
+        MAXIMUM_UNLISTED_SEGMENT_COUNT);
     long settledHeight = computeSettledHeight(history);
     BlockProof lastEvent = transfers.isEmpty() ? null : transfers.getLast().blockProof();
     BlockProof proof = lastEvent;
@@ -408,11 +414,11 @@ public final class FeedVerifier {
   /**
    * A segment can begin or advance only on a branch that is proven displaced. One on the feed's
    * present branch would make an honest replica skip its reversals after a later recovery. A
-   * replica cannot remove or lower a segment, because the feed would then accept its reversals
-   * again.
+   * replica cannot remove or lower a segment, or keep it before {@code reversals}, because the feed
+   * would then accept them again.
    */
   private List<Wire.EventCursor.SegmentPosition> selectProvenSegments(
-      Wire.EventCursor claimed, EpochHistory history) {
+      Wire.EventCursor claimed, List<ReversalProof> reversals, EpochHistory history) {
     Set<ByteString> listedTips = collectListedTips(history);
     Map<ByteString, Wire.EventCursor.SegmentPosition> segmentsByTip = new LinkedHashMap<>();
     position.getSegmentsList().forEach(segment -> segmentsByTip.put(segment.getTipHash(), segment));
@@ -427,7 +433,21 @@ public final class FeedVerifier {
         segmentsByTip.merge(tip, segment, BinaryOperator.maxBy(SEGMENT_ORDER));
       }
     }
+    if (!reversals.isEmpty()) {
+      var passed = createSegmentAfter(reversals.getLast().displacedReceipt());
+      segmentsByTip.merge(passed.getTipHash(), passed, BinaryOperator.maxBy(SEGMENT_ORDER));
+    }
     return List.copyOf(segmentsByTip.values());
+  }
+
+  /** An honest replica claims at least this position in the batch that has {@code displaced}. */
+  private static Wire.EventCursor.SegmentPosition createSegmentAfter(Receipt displaced) {
+    BlockProof proof = displaced.blockProof();
+    return Wire.EventCursor.SegmentPosition.newBuilder()
+        .setTipHash(WireCodec.encodeValue(proof.certificate().getBlockId().hash()))
+        .setHeight(proof.header().height() - 1)
+        .setLeafIndex(displaced.leafIndex() + 1)
+        .build();
   }
 
   /**
