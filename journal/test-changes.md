@@ -500,3 +500,5 @@ The check failed a transfer whose block had any receipt while the transfer's ori
 ## `ClientEpochChangeTest` deletes the payment indexes
 
 It set and cleared a flag. It now deletes the keys and later resumes the builders, with the same assertions.
+
+`NameResolutionTest` failed once the search for lost keys began with a refresh of the epochs, which runs on the workers that the test blocks. Its transfer now has a reference, so it needs no search. The blocked pool, the connection and the assertion are unchanged.

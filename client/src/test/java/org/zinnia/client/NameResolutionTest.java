@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.zinnia.protocol.entry.Operation;
 
 @Timeout(120)
 class NameResolutionTest {
@@ -27,10 +29,13 @@ class NameResolutionTest {
             .execute(() -> Uninterruptibles.awaitUninterruptibly(release));
       }
 
+      // Without a reference, an order of this age first needs a search, which uses the workers.
+      Operation.Transfer values = MockChain.createTransfer(1);
+      var transfer =
+          new Operation.Transfer(
+              values.debitAccount(), values.creditAccount(), values.amount(), new UUID(1, 1));
       var submission =
-          cluster
-              .openClient()
-              .submit(MockChain.createIdempotencyKey(), MockChain.createTransfer(1), Instant.EPOCH);
+          cluster.openClient().submit(MockChain.createIdempotencyKey(), transfer, Instant.EPOCH);
 
       assertThat(submission.awaitSaved(Duration.ofSeconds(30)).getOutcome())
           .isEqualTo(SubmissionResult.Kind.APPLIED);
