@@ -10,6 +10,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 class ReusedKeyTest {
@@ -130,6 +131,48 @@ class ReusedKeyTest {
           process.awaitFinal(process.openClient().submit("second", transfer, Instant.EPOCH));
 
       assertThat(result.payingReceipt().content()).isEqualTo(payment.content());
+    }
+  }
+
+  @Test
+  void takesNoLaterCancelFromAReplicaThatWithholdsTheHorizon() {
+    Receipt payment = cluster.chain.executeEntry(createContent("payroll", createTransfer(5)));
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.executeEntry(createContent("payroll", new Operation.Cancel()));
+    cluster.replicas.getFirst().forgedHorizonProof = payment.blockProof();
+
+    try (var process = new SimulatedProcess(cluster)) {
+      assertThat(
+              process.awaitFailure(
+                  process.openClient().submit("payroll", createTransfer(5), Instant.EPOCH),
+                  OrderTooOldException.class))
+          .hasMessageContaining("a later order");
+    }
+  }
+
+  @Test
+  void comparesADuplicateWithNoLaterPaymentOfItsReference() {
+    UUID reference = new UUID(1, 2);
+    cluster.chain.executeEntry(createContent("first", createTransfer(5, reference)));
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    cluster.chain.executeEntry(createContent("second", createTransfer(5, reference)));
+    cluster.chain.moveHorizon(Instant.EPOCH);
+    Receipt later =
+        cluster.chain.executeEntry(createContent("third", createTransfer(7, reference)));
+    assertThat(later.outcome()).isEqualTo(Outcome.APPLIED);
+
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 3; minute++) {
+        process.runFor(60_000);
+      }
+      var result =
+          process.awaitFinal(
+              process
+                  .openClient()
+                  .submit("second", createTransfer(5, reference), process.getNow()));
+
+      assertThat(result.getComparison()).isEqualTo(SubmissionResult.Comparison.NOT_COMPARED);
     }
   }
 

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
+import org.zinnia.client.read.KeyReuse;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -44,6 +45,7 @@ public final class DuplicatePayments {
     return duplicate != null
             && paying != null
             && paying.blockProof().isFinal()
+            && !KeyReuse.isLaterPayment(paying, duplicate)
             && paying.content().getKey().getBank() == duplicate.content().getKey().getBank()
         ? new SubmissionResult(duplicate, result.disposition(), result.previousOutcome(), paying)
         : result;

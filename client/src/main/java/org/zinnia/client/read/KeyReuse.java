@@ -1,6 +1,7 @@
 package org.zinnia.client.read;
 
 import java.time.Duration;
+import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
@@ -12,6 +13,13 @@ public final class KeyReuse {
   private static final long MINIMUM_RETENTION_MILLIS = Duration.ofMinutes(5).toMillis();
 
   private KeyReuse() {}
+
+  /** A reference is paid again only after the ledger has forgotten the payment of a duplicate. */
+  public static boolean isLaterPayment(Receipt payment, Receipt duplicate) {
+    BlockHeader header = payment.blockProof().header();
+    return header.height() > duplicate.blockProof().header().height()
+        && header.getHorizon().height() > 0;
+  }
 
   /**
    * An order expires before its id is forgotten, so only a block in which it has expired can hold a

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.SharedProofs;
@@ -67,6 +68,19 @@ final class OldReceiptCheck {
   OldReceiptCheck(Caller caller, Handler handler) {
     this.caller = caller;
     this.handler = handler;
+  }
+
+  /** The receipt's own header then proves the expiry, which its replica can have withheld. */
+  static boolean canBeOfLaterOrder(TrackedSubmission submission, Receipt receipt) {
+    return submission.getOpenReversal() == null
+        && !submission.getId().isSequence()
+        && KeyReuse.canBeOfLaterOrder(receipt, submission.getCreatedMillis());
+  }
+
+  static OrderTooOldException createTooOldException(TrackedSubmission submission) {
+    return new OrderTooOldException(
+        "%s is too old to decide, and may be paid: it was created at %s, and the result of its key can be that of a later order; look for it in an account statement"
+            .formatted(submission, submission.getCreatedAt()));
   }
 
   boolean canBeOfOtherUse(TrackedSubmission submission, Receipt receipt) {

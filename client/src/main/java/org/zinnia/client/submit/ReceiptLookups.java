@@ -147,7 +147,11 @@ final class ReceiptLookups {
    * one lacks that of a final duplicate before the horizon has moved.
    */
   private boolean acceptPayingReceipt(TrackedSubmission submission, ReplicaSearch.Answer answer) {
-    Receipt paying = answer.receipts().isEmpty() ? null : answer.receipts().getFirst();
+    Receipt paying =
+        answer.receipts().stream()
+            .filter(payment -> !KeyReuse.isLaterPayment(payment, getReceipt(submission)))
+            .findFirst()
+            .orElse(null);
     boolean isAnswered =
         paying == null
             ? submission.getState() == State.LINKING && horizon.getHorizon().height() > 0

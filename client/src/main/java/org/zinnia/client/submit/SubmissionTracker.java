@@ -451,7 +451,11 @@ public final class SubmissionTracker {
 
     @Override
     public void onReceipt(TrackedSubmission submission, Delivery delivery) {
-      if (submission.getState() != State.SENDING
+      if (submission.getState() == State.SENDING
+          && OldReceiptCheck.canBeOfLaterOrder(submission, delivery.receipt())) {
+        outbox.removeSubmission(submission);
+        failSubmission(submission, OldReceiptCheck.createTooOldException(submission));
+      } else if (submission.getState() != State.SENDING
           || !oldReceipts.canBeOfOtherUse(submission, delivery.receipt())) {
         onRetainedReceipt(submission, delivery);
       } else if (!oldReceipts.holdReceipt(submission, delivery)) {
