@@ -502,3 +502,9 @@ The check failed a transfer whose block had any receipt while the transfer's ori
 It set and cleared a flag. It now deletes the keys and later resumes the builders, with the same assertions.
 
 `NameResolutionTest` failed once the search for lost keys began with a refresh of the epochs, which runs on the workers that the test blocks. Its transfer now has a reference, so it needs no search. The blocked pool, the connection and the assertion are unchanged.
+
+## An independent review of the latest changes
+
+- `FeedRaceTest` is partly weaker. The replica at which a feed must stay is three times slower, where it was five, and the race against a near replica has an easier set-up. It has one new assertion and two new cases.
+- `conflict_refuses_writes` is narrowly weaker. It and `AttackCheck` take a restarted process that first reports `RECOVERING` after epoch 0 for one that replays.
+- `LostBranchRunTest` is stricter again, because `await-fork` delays the remaining load.

@@ -24,7 +24,7 @@
 
 An independent test of this fix found two more bugs, on real processes.
 
-- **A later use answered an expired order.** A paid order that was repeated after the retention got the final cancel of a newer order with its key. The fix had excluded only earlier uses. An order expires before its id is forgotten, so a lookup with a creation time now also ignores a cancel or a rejection from a block in which the order had expired, and the order ends as `TOO_OLD`. Ignoring payments too failed the repeat of a message without a time zone. So an expired order still reads as paid if a later one with its key and values was.
+- **A later use answered an expired order.** A paid order that was repeated after the retention got the final cancel of a newer order with its key. The fix had excluded only earlier uses. An order expires before its id is forgotten, so a lookup with a creation time now also ignores a cancel or a rejection from a block in which the order had expired, and the order ends as `TOO_OLD`. Ignoring payments too failed the repeat of a message without a time zone. So an expired order still reads as paid if a later one with its key was. Only a repeat of the transfer compares the values.
 - **The fix stalled a duplicate at a client that reaches one replica.** The payment behind it needed `f + 1` replicas once it was five minutes old. The duplicate's own header proves that a payment above its horizon was retained, so that needs no call.
 
 A test of those fixes found two more.
