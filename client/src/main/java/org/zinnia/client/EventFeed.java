@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.feed.BatchConfirmation;
 import org.zinnia.client.feed.CursorCompaction;
 import org.zinnia.client.feed.EventStream;
 import org.zinnia.client.feed.EventWithdrawal;
@@ -16,10 +17,10 @@ import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.feed.FeedTransport;
 import org.zinnia.client.feed.FeedVerifier;
 import org.zinnia.client.feed.NonFinalEvents;
+import org.zinnia.client.feed.ReversalConfirmation;
 import org.zinnia.client.feed.StreamSelector;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.transport.NettyLoop;
-import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.MissingRecordsException;
 import org.zinnia.protocol.receipt.Receipt;
@@ -44,7 +45,8 @@ public final class EventFeed implements AutoCloseable {
    * @param transfers applied transfers that debit or credit an account of the bank, in log order
    * @param reversals what a recovery did with such transfers, and with the bank's other entries.
    *     Each undoes one event. Its order can still be paid, or be paid already, so a reversal is no
-   *     reason to refund it or to pay it again.
+   *     reason to refund it or to pay it again. A disposition that has no proof is that of the
+   *     bank's own replica, or of more replicas than may be faulty.
    * @param cursor its height is that of the last block that a trusted replica has confirmed, which
    *     a recovery can have displaced
    * @param isStale whether events may exist that the feed has not delivered: those of its backlog,
@@ -81,6 +83,8 @@ public final class EventFeed implements AutoCloseable {
   private final FeedMode mode;
   private final StreamSelector selector;
   private final FeedAudit audit;
+  private final BatchConfirmation confirmation;
+  private final Supplier<List<Integer>> listBanks;
   private NonFinalEvents nonFinalEvents;
 
   /** That of the last batch that the caller got. */
@@ -111,6 +115,7 @@ public final class EventFeed implements AutoCloseable {
       FeedTracker tracker,
       FeedMode mode) {
     this.transport = transport;
+    this.listBanks = listBanks;
     this.tracker = tracker;
     this.mode = mode;
     nonFinalEvents = new NonFinalEvents(tracker.getMaximumHeight());
@@ -118,6 +123,7 @@ public final class EventFeed implements AutoCloseable {
     progressMillis = transport.getTimeMillis();
     selector = new StreamSelector(transport, listBanks, tracker, mode);
     audit = new FeedAudit(transport, tracker, selector, mode);
+    confirmation = new BatchConfirmation(transport, tracker, selector);
   }
 
   /**
@@ -187,7 +193,10 @@ public final class EventFeed implements AutoCloseable {
       if (!audit.pollAudit()) {
         throw createLostBranchException(selector.getTrustedBank());
       }
-      hasBatch = selector.pollStream() && (hasReturnedBatch || !selector.skipOutdatedBatches());
+      hasBatch =
+          selector.pollStream()
+              && (hasReturnedBatch || !selector.skipOutdatedBatches())
+              && confirmation.pollReplicas(POLL_MILLIS);
     } catch (UnavailableException exception) {
       handleFailure(exception);
       return false;
@@ -233,8 +242,7 @@ public final class EventFeed implements AutoCloseable {
     lostBranchBanks.add(selector.getBank());
     return selector.isTrusted()
         || lostBranchBanks.size()
-            > Math.max(
-                1, Thresholds.getFaultBound(transport.getHistory().getCommittee().getSize()));
+            >= ReversalConfirmation.countRequiredReplicas(transport.getHistory());
   }
 
   private LostBranchException createLostBranchException(int replicaBank) {
@@ -250,7 +258,7 @@ public final class EventFeed implements AutoCloseable {
       throw cause;
     }
     audit.close();
-    withdrawal = new EventWithdrawal(transport, selector.listBanks(), events, cause);
+    withdrawal = new EventWithdrawal(transport, listBanks, returnedCursor.getBank(), events, cause);
   }
 
   private @Nullable Batch pollWithdrawal(EventWithdrawal current) throws InterruptedException {
@@ -325,12 +333,7 @@ public final class EventFeed implements AutoCloseable {
     boolean isTrusted = selector.isTrusted() && !tracker.isAheadOf(selector.getEpoch());
     FeedVerifier.VerifiedBatch last;
     do {
-      last = Objects.requireNonNull(stream.takeBatch());
-      if (!isTrusted) {
-        last =
-            last.omitUnprovenReversals(
-                mode == FeedMode.SAVED && !tracker.canDeferReversals(last, history));
-      }
+      last = confirmation.takeBatch();
       tracker.detectRewind(last, history);
       mayRepeat |= tracker.isRepeating(last) || tracker.overlapsOtherBranch(last, history);
       tracker.recordBatch(last, selector.getBank(), isTrusted, history);
@@ -338,7 +341,8 @@ public final class EventFeed implements AutoCloseable {
       reversals.addAll(last.reversals());
       isProgress |= last.isProgress();
       reversedBlockCount += last.reversedBlockCount();
-    } while (canJoin(stream.peekBatch(), transfers.size(), reversals.size()));
+    } while (confirmation.hasBatch()
+        && canJoin(stream.peekBatch(), transfers.size(), reversals.size()));
     if (isProgress) {
       long nowMillis = transport.getTimeMillis();
       if (!selector.isTrusted()) {

@@ -35,7 +35,6 @@ import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
-import org.zinnia.testing.ExpectedFailure;
 
 /** The feed of bank 0, against replicas that stop, lag and lie. */
 @Timeout(60)
@@ -216,7 +215,8 @@ class EventFeedTest {
           boolean isDisplaced = cursor.getBlockHash().equals(displacedHash);
           replicas.forkHeight = isDisplaced ? 0 : -1;
           if (isDisplaced && bank == 2 && !replicas.stoppedBanks.contains(2)) {
-            replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+            replicas.edits.put(
+                2, batch -> batch.setDisplaced(replicas.createWithdrawal(displaced)));
           }
         };
     var cursor = readUntil(batch -> batch.deliveredHeight() == 2).cursor();
@@ -241,10 +241,10 @@ class EventFeedTest {
    */
   @ParameterizedTest
   @CsvSource({
-    "SAVED, kept, 3:REVERTED 2:KEPT",
-    "SAVED, submitted again, 3:REVERTED",
+    "SAVED, kept, 1:KEPT",
+    "SAVED, submitted again, 3:REPLAYED",
     "FINAL, kept, ''",
-    "FINAL, unused, 2:REVERTED"
+    "FINAL, unused, 3:REVERTED"
   })
   void confirmsNoReversalWhoseCurrentReceiptAnotherBanksReplicaRemoved(
       FeedMode mode, String fate, String expectedReversals) throws Exception {
@@ -267,23 +267,29 @@ class EventFeedTest {
       fork.appendBlock(
           MockChain.createContent(number, MockChain.createTransfer(1)), Outcome.APPLIED);
     }
-    fork.appendBlock(current.content(), Outcome.APPLIED);
-    var stripped = createWithdrawal(fork.findReceipt(1)).setWithdrawsEvents(false).build();
+    fork.appendBlock(
+        hasCurrent ? current.content() : MockChain.createContent(12, current.content().operation()),
+        Outcome.APPLIED);
+    var stripped =
+        replicas
+            .createWithdrawal(fork.findReceipt(hasCurrent ? 1 : 12))
+            .setWithdrawsEvents(false)
+            .build();
     var complete =
         stripped.toBuilder().addCurrent(MockFeedTransport.encodeReceipt(current)).build();
-    for (int bank : isListed ? List.of(2, 3) : List.of(3)) {
+    for (int bank : isListed ? List.of(1, 2, 3) : List.of(3)) {
       replicas.edits.put(
           bank,
           batch ->
               batch.getCursor().getHeight() == 1
-                  ? batch.setDisplaced(bank == 2 && hasCurrent ? complete : stripped)
+                  ? batch.setDisplaced(bank != 3 && hasCurrent ? complete : stripped)
                   : batch);
     }
-    replicas.stoppedBanks.add(2);
+    stopReplicaTwo();
     var tracker =
         new FeedTracker(
             Wire.EventCursor.getDefaultInstance(), replicas.getHistory(), 2, new Random(1));
-    feed = new EventFeed(replicas, () -> List.of(2, 3), tracker, mode);
+    feed = new EventFeed(replicas, () -> List.of(2, 3, 1), tracker, mode);
     assertThat(readUntil(batch -> batch.deliveredHeight() == 3).isStale()).isTrue();
 
     replicas.stoppedBanks.clear();
@@ -336,7 +342,8 @@ class EventFeedTest {
         batch -> {
           if (batch.getCursor().getHeight() == 1) {
             batch.setDisplaced(
-                createWithdrawal(underTip)
+                replicas
+                    .createWithdrawal(underTip)
                     .setWithdrawsEvents(false)
                     .addCurrent(MockFeedTransport.encodeReceipt(current)));
           }
@@ -359,10 +366,11 @@ class EventFeedTest {
           return batch;
         });
     creditBankTwo(10);
-    feed = openFeedOfBankTwo(readUntil(batch -> batch.deliveredHeight() == 4).cursor());
+    feed = openFeedWithoutOwnReplica(readUntil(batch -> batch.deliveredHeight() == 4).cursor());
     Receipt repeated = variant.equals("other tip") ? displaced : underTip;
     replicas.edits.put(
-        3, batch -> batch.setDisplaced(createWithdrawal(repeated).setWithdrawsEvents(false)));
+        3,
+        batch -> batch.setDisplaced(replicas.createWithdrawal(repeated).setWithdrawsEvents(false)));
     creditBankTwo(11);
     readUntil(batch -> batch.deliveredHeight() == 5);
     replicas.edits.put(3, UnaryOperator.identity());
@@ -380,18 +388,17 @@ class EventFeedTest {
     Receipt displaced = replicas.chain.findReceipt(0);
     var tipHash = WireCodec.encodeValue(displaced.blockProof().header().computeId().hash());
     replicas.chain.recoverFromFork(0);
-    replicas.stoppedBanks.add(2);
     replicas.edits.put(
         3,
         batch -> {
           if (hasSegment) {
             batch.getCursorBuilder().clearSegments().addSegmentsBuilder().setTipHash(tipHash);
           }
-          return batch.setDisplaced(createWithdrawal(displaced).setWithdrawsEvents(false));
+          return batch.setDisplaced(replicas.createWithdrawal(displaced).setWithdrawsEvents(false));
         });
-    feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
+    feed = openFeedWithoutOwnReplica(Wire.EventCursor.getDefaultInstance());
 
-    feed = openFeedOfBankTwo(readUntil(batch -> !batch.reversals().isEmpty()).cursor());
+    feed = openFeedWithoutOwnReplica(readUntil(batch -> !batch.reversals().isEmpty()).cursor());
     creditBankTwo(8);
     readUntil(batch -> batch.deliveredHeight() == 1);
 
@@ -403,8 +410,7 @@ class EventFeedTest {
    * 3 sends it again under another tip, without its current receipt.
    */
   @Test
-  @ExpectedFailure("the last disposition of the replayed transfer")
-  void correctsARepeatedReversalOnADisplacedBranch() throws Exception {
+  void reportsNoFalseRepeatOfAReversalOnADisplacedBranch() throws Exception {
     Receipt displaced = deliverSavedCredit();
     creditBankTwo(8);
     BlockProof tip = replicas.chain.findReceipt(1).blockProof();
@@ -419,7 +425,7 @@ class EventFeedTest {
         batch -> {
           if (batch.getCursor().getSegmentsList().stream()
               .noneMatch(segment -> segment.getTipHash().equals(tipHash))) {
-            batch.setDisplaced(createWithdrawal(underTip).addCurrent(current));
+            batch.setDisplaced(replicas.createWithdrawal(underTip).addCurrent(current));
             batch.getCursorBuilder().addSegmentsBuilder().setTipHash(tipHash).setHeight(1);
           }
           return batch;
@@ -427,8 +433,8 @@ class EventFeedTest {
     readUntil(batch -> !batch.reversals().isEmpty());
 
     replicas.stoppedBanks.add(2);
-    replicas.edits.put(3, batch -> batch.setDisplaced(createWithdrawal(displaced)));
-    readUntil(batch -> batch.replicaBank() == 3);
+    replicas.edits.put(3, batch -> batch.setDisplaced(replicas.createWithdrawal(displaced)));
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
     replicas.edits.remove(3);
     replicas.stoppedBanks.clear();
     var displacedHash = WireCodec.encodeValue(proof.header().computeId().hash());
@@ -440,18 +446,18 @@ class EventFeedTest {
 
   /** No replica has the branch. Only replica 3 answers, and it omits the current receipt. */
   @Test
-  @ExpectedFailure("the last disposition of the replayed transfer")
-  void correctsAReversalOfALostBranchWithoutItsCurrentReceipt() throws Exception {
+  void reportsNoFalseReversalOfALostBranch() throws Exception {
     deliverSavedCredit();
     replaySavedCredit();
     replicas.answersReceipts = true;
     replicas.stoppedBanks.addAll(List.of(2, 3));
     replicas.banksWithoutReceipts.add(2);
     replicas.banksOmittingCurrentReceipts.add(3);
-    assertThat(readUntil(EventFeed.Batch::isFromOwnReceipts).replicaBank()).isEqualTo(3);
+    assertThatThrownBy(feed::readBatch).isExactlyInstanceOf(UnavailableException.class);
 
-    replicas.stoppedBanks.clear();
     replicas.banksWithoutReceipts.clear();
+    readUntil(EventFeed.Batch::isFromOwnReceipts);
+    replicas.stoppedBanks.clear();
 
     assertFeedConfirmsReplay();
   }
@@ -475,9 +481,7 @@ class EventFeedTest {
   private void assertFeedConfirmsReplay() throws InterruptedException {
     creditBankTwo(9);
     readUntil(batch -> batch.completeHeight() == 2 && !batch.isStale());
-    assertThat(listDispositions().getLast())
-        .as("the last disposition of the replayed transfer")
-        .isEqualTo(Disposition.REPLAYED);
+    assertThat(listDispositions()).containsExactly(Disposition.REPLAYED);
   }
 
   private List<Disposition> listDispositions() {
@@ -565,7 +569,7 @@ class EventFeedTest {
     replicas.chain.recoverFromFork(0);
     feed = openFeedOfBankTwo(Wire.EventCursor.getDefaultInstance());
     for (Receipt receipt : displaced) {
-      replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(receipt)));
+      replicas.edits.put(2, batch -> batch.setDisplaced(replicas.createWithdrawal(receipt)));
       replicas.queueBatches();
     }
 
@@ -744,7 +748,7 @@ class EventFeedTest {
     assertThat(settled.mayRepeat()).isFalse();
 
     feed = openFeedOfBankTwo(Wire.EventCursor.parseFrom(settled.cursor().toByteArray()));
-    replicas.edits.put(2, batch -> batch.setDisplaced(createWithdrawal(displaced)));
+    replicas.edits.put(2, batch -> batch.setDisplaced(replicas.createWithdrawal(displaced)));
 
     assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat()).isTrue();
   }
@@ -766,7 +770,9 @@ class EventFeedTest {
         .setLeafIndex(leafIndex);
     feed = openFeedOfBankTwo(cursor.build());
     replicas.edits.put(
-        2, batch -> batch.setDisplaced(createWithdrawal(displaced).setWithdrawsEvents(false)));
+        2,
+        batch ->
+            batch.setDisplaced(replicas.createWithdrawal(displaced).setWithdrawsEvents(false)));
 
     assertThat(readUntil(batch -> !batch.reversals().isEmpty()).mayRepeat())
         .isEqualTo(expectedMayRepeat);
@@ -797,7 +803,7 @@ class EventFeedTest {
 
     List<Integer> reversalCounts = new ArrayList<>();
     for (Receipt receipt : List.of(displaced, underTip, underTip)) {
-      var batch = Wire.EventBatch.newBuilder().setDisplaced(createWithdrawal(receipt));
+      var batch = Wire.EventBatch.newBuilder().setDisplaced(replicas.createWithdrawal(receipt));
       batch.getViewBuilder().setEpoch(1);
       reversalCounts.add(
           verifier.verifyBatch(batch.build(), replicas.getHistory()).reversals().size());
@@ -962,6 +968,18 @@ class EventFeedTest {
     return openFeed(cursor, List.of(2, 3));
   }
 
+  /** Replica 2 is down, and replica 1 is honest. */
+  private EventFeed openFeedWithoutOwnReplica(Wire.EventCursor cursor) {
+    stopReplicaTwo();
+    return openFeed(cursor, List.of(2, 3, 1));
+  }
+
+  private void stopReplicaTwo() {
+    replicas.stoppedBanks.add(2);
+    replicas.answersReceipts = true;
+    replicas.banksWithoutReceipts.add(2);
+  }
+
   private EventFeed openFeed(Wire.EventCursor cursor, List<Integer> banks) {
     return new EventFeed(
         replicas,
@@ -980,18 +998,6 @@ class EventFeedTest {
             Ids.createAccountId(0, 1), Ids.createAccountId(2, 1), amount, new UUID(0, amount));
     var content = MockChain.createContent(chain.listExecutions().size(), transfer);
     chain.appendBlock(content, Outcome.APPLIED);
-  }
-
-  private Wire.DisplacedBlock.Builder createWithdrawal(Receipt displaced) {
-    return Wire.DisplacedBlock.newBuilder()
-        .setReceipts(
-            WireCodec.encodeBlockProof(displaced.blockProof()).toBuilder()
-                .addResults(
-                    WireCodec.encodeResult(
-                        WireCodec.encodeValue(displaced.content()), Outcome.APPLIED, 0, List.of())))
-        .addAllProofs(
-            WireCodec.encodeValues(replicas.getHistory().getRecords().getLast().getAllProofs()))
-        .setWithdrawsEvents(true);
   }
 
   private static Wire.EventBatch.Builder addSegments(Wire.EventBatch.Builder batch, int count) {

@@ -211,12 +211,8 @@ class FeedRelayTest implements FeedRelay.Books {
     pollFeed(relay, 4);
     Receipt displaced = replicas.chain.findReceipt(1);
     replicas.chain.recoverFromFork(1);
-    var reversal =
-        Wire.DisplacedBlock.newBuilder()
-            .setReceipts(MockFeedTransport.encodeReceipt(displaced))
-            .addAllProofs(
-                WireCodec.encodeValues(replicas.getHistory().getRecords().getLast().getAllProofs()))
-            .setWithdrawsEvents(true);
+    var reversal = replicas.createWithdrawal(displaced);
+    replicas.answersReceipts = true;
     replicas.edits.put(2, batch -> batch.setDisplaced(reversal));
 
     for (int restart = 0; restart < 2; restart++) {

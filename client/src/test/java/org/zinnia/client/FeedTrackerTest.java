@@ -87,6 +87,7 @@ class FeedTrackerTest {
     return new FeedVerifier.VerifiedBatch(
         transfers,
         reversals,
+        /* unprovenReversals= */ List.of(),
         /* withdrawsEvents= */ false,
         position,
         Wire.EventBatch.Reversals.REVERSALS_DELIVERED,

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.zinnia.client.feed.FeedTransport;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
@@ -22,9 +23,9 @@ import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
-/** The feeds of four replicas of a {@link MockChain}, under a clock that each poll advances. */
+/** The feeds of the replicas of a {@link MockChain}, under a clock that each poll advances. */
 class MockFeedTransport implements FeedTransport {
-  final MockChain chain = new MockChain(MockChain.createGenesis(List.of(1, 2, 3, 4)));
+  final MockChain chain;
   final Set<Integer> stoppedBanks = new HashSet<>();
 
   /** The replicas that serve another branch than {@link #chain}. */
@@ -68,6 +69,24 @@ class MockFeedTransport implements FeedTransport {
 
   private final List<MockCall> openCalls = new ArrayList<>();
   private long timeMillis;
+
+  MockFeedTransport() {
+    this(MockChain.SIZE);
+  }
+
+  MockFeedTransport(int seatCount) {
+    chain =
+        new MockChain(
+            MockChain.createGenesis(IntStream.rangeClosed(1, seatCount).boxed().toList()));
+  }
+
+  /** Returns the reversal of {@code displaced} without a current receipt. */
+  Wire.DisplacedBlock.Builder createWithdrawal(Receipt displaced) {
+    return Wire.DisplacedBlock.newBuilder()
+        .setReceipts(encodeReceipt(displaced))
+        .addAllProofs(WireCodec.encodeValues(getHistory().getRecords().getLast().getAllProofs()))
+        .setWithdrawsEvents(true);
+  }
 
   static Wire.BlockReceipts.Builder encodeReceipt(Receipt receipt) {
     return WireCodec.encodeBlockProof(receipt.blockProof()).toBuilder()
@@ -188,6 +207,7 @@ class MockFeedTransport implements FeedTransport {
       Receipt receipt = WireCodec.decodeValue(request.getReceipt(), Receipt::read);
       Receipt current = chain.findReceipt(receipt.content().getKey());
       var response = Wire.SubmitReceiptResponse.newBuilder();
+      response.getViewBuilder().setEpoch(getHistory().getEpoch());
       if (current != null && current.blockProof().header().equals(receipt.blockProof().header())) {
         return response.setBlockProof(WireCodec.encodeValue(current.blockProof())).build();
       }
@@ -218,6 +238,11 @@ class MockFeedTransport implements FeedTransport {
   @Override
   public Executor getWorkers() {
     return Runnable::run;
+  }
+
+  @Override
+  public void awaitTimeout(long timeoutMillis) {
+    advanceTime(timeoutMillis);
   }
 
   @Override

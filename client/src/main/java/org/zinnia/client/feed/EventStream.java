@@ -1,7 +1,7 @@
 package org.zinnia.client.feed;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.UnknownOperationException;
@@ -55,7 +55,7 @@ public final class EventStream implements AutoCloseable {
   private final FeedVerifier verifier;
   private final FeedTransport.Call call;
   private final BatchPipeline pipeline;
-  private final Queue<FeedVerifier.VerifiedBatch> batches = new ArrayDeque<>();
+  private final Deque<FeedVerifier.VerifiedBatch> batches = new ArrayDeque<>();
 
   /** The batches and their bytes that were verified since {@link #batches} was empty. */
   private int heldBatchCount;
@@ -287,6 +287,16 @@ public final class EventStream implements AutoCloseable {
   /** Returns the oldest batch that {@link #pollBatches} has verified, or null. */
   public FeedVerifier.@Nullable VerifiedBatch takeBatch() {
     return batches.poll();
+  }
+
+  /** Makes {@code remainder}, a part of the batch that was taken last, the next one. */
+  void returnBatch(FeedVerifier.VerifiedBatch remainder) {
+    batches.addFirst(remainder);
+  }
+
+  /** Returns those that can be taken, in order. */
+  Iterable<FeedVerifier.VerifiedBatch> getBatches() {
+    return batches;
   }
 
   @Override

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.client.LostBranchException;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
@@ -17,17 +19,26 @@ import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
  * Presents a feed's events to replicas that cannot list their reversals, until each is proven final
- * or displaced. Every answer is verified, so any replica can give it. Not thread-safe.
+ * or displaced. Any replica can give those proofs, and a {@link ReversalConfirmation} determines
+ * the current receipts. Not thread-safe.
  */
 public final class EventWithdrawal {
   private static final int MAXIMUM_CALL_COUNT = 16;
 
   private final FeedTransport transport;
+  private final Supplier<List<Integer>> listBanks;
   private final List<Integer> banks;
+  private final int ownBank;
   private final List<Receipt> events;
   private final UnavailableException cause;
   private final Queue<FeedTransport.ReceiptCall> calls = new ArrayDeque<>();
   private final List<ReversalProof> reversals = new ArrayList<>();
+
+  /** The replica that has supplied each of {@link #reversals}. */
+  private final List<Integer> supplierBanks = new ArrayList<>();
+
+  private @Nullable ReversalConfirmation confirmation;
+  private int confirmedCount;
   private int bankIndex;
   private int resolvedCount;
   private long survivingHeight;
@@ -38,11 +49,14 @@ public final class EventWithdrawal {
    */
   public EventWithdrawal(
       FeedTransport transport,
-      List<Integer> banks,
+      Supplier<List<Integer>> listBanks,
+      int ownBank,
       List<Receipt> events,
       UnavailableException cause) {
     this.transport = transport;
-    this.banks = banks;
+    this.listBanks = listBanks;
+    this.ownBank = ownBank;
+    banks = listBanks.get();
     this.events = events;
     this.cause = cause;
   }
@@ -86,6 +100,33 @@ public final class EventWithdrawal {
     if (reversals.isEmpty() && !(cause instanceof LostBranchException)) {
       throw cause;
     }
+    try {
+      return confirmReversals(timeoutMillis);
+    } catch (UnavailableException exception) {
+      cause.addSuppressed(exception);
+      throw cause;
+    }
+  }
+
+  /** Returns whether every reversal has its confirmed current receipt. */
+  private boolean confirmReversals(long timeoutMillis) throws InterruptedException {
+    if (confirmation == null || confirmation.isOutdated()) {
+      confirmation = new ReversalConfirmation(transport, listBanks.get(), ownBank);
+    }
+    ReversalConfirmation current = confirmation;
+    int startedCount = confirmedCount;
+    while (confirmedCount < reversals.size()) {
+      while (startedCount < reversals.size()
+          && current.startQuery(reversals.get(startedCount), supplierBanks.get(startedCount))) {
+        startedCount++;
+      }
+      ReversalProof confirmed = current.takeConfirmed(reversals.get(confirmedCount));
+      if (confirmed == null) {
+        current.pollReplicas(timeoutMillis);
+        return false;
+      }
+      reversals.set(confirmedCount++, confirmed);
+    }
     return true;
   }
 
@@ -125,6 +166,7 @@ public final class EventWithdrawal {
     FeedVerifier.requireSurvivingReceipt(current, history);
     // The proofs of the culprits are large, and the same for all events.
     boolean isShared = !reversals.isEmpty() && reversals.getLast().proofs().equals(answer.proofs());
+    supplierBanks.add(getReplicaBank());
     reversals.add(
         isShared
             ? new ReversalProof(event, answer.displacement(), reversals.getLast().proofs(), current)

@@ -195,17 +195,6 @@ public final class FeedTracker {
   }
 
   /**
-   * Returns whether the reversals in {@code batch} can be repeats under another tip, and the
-   * delivered position is on no displaced branch whose events they could withdraw. No audit
-   * corrects a repeat, because the confirmed mark can be past the original.
-   */
-  public boolean canDeferReversals(FeedVerifier.VerifiedBatch batch, EpochHistory history) {
-    Wire.EventCursor position = getDeliveredPosition();
-    return overlapsOtherBranch(batch, history)
-        && (position.getBlockHash().isEmpty() || isSurviving(position, history));
-  }
-
-  /**
    * Call this before {@link #isRepeating} for {@code batch}. Nothing proves that a recovery has
    * displaced the final blocks that a replica passes again.
    */
@@ -274,6 +263,10 @@ public final class FeedTracker {
     }
     if (!isTrusted && isLastMarkOfBranch(previous, history)) {
       state.addClosedEpochMarks(state.getDelivered());
+    }
+    if (FeedVerifier.isAtSegmentLimit(position, history)) {
+      // The reversals of a dropped segment can come again.
+      state.setWithdrawalEpoch(Math.max(state.getWithdrawalEpoch(), position.getEpoch()));
     }
     if (isTrusted) {
       addConfirmingBank(replicaBank);
@@ -543,21 +536,28 @@ public final class FeedTracker {
   }
 
   /**
-   * Nothing proves that a reversal has no current receipt, so the hash covers one in the winner or
-   * in a replay. A later one can have executed between the reads of two honest replicas.
+   * Returns whether the current receipt is in the winner or in a replay. A later one can have
+   * executed between the reads of two honest replicas.
    */
-  private long hashReversal(ReversalProof reversal) {
-    Receipt displaced = reversal.displacedReceipt();
-    long displacedHash = hashEvent(REVERSAL, displaced);
+  static boolean hasRecoveryReceipt(ReversalProof reversal) {
     Receipt current = reversal.current();
     if (current == null) {
-      return displacedHash;
+      return false;
     }
     BlockHeader header = current.blockProof().header();
-    return header.epoch() <= displaced.getEpoch() || header.hasFlag(BlockHeader.REPLAY)
-        ? hash.hashLong(displacedHash + (header.height() << Integer.SIZE) + current.leafIndex())
-            .asLong()
-        : displacedHash;
+    return header.epoch() <= reversal.displacedReceipt().getEpoch()
+        || header.hasFlag(BlockHeader.REPLAY);
+  }
+
+  /** Covers the current receipt, which a replica that is later proven faulty can have omitted. */
+  private long hashReversal(ReversalProof reversal) {
+    long displacedHash = hashEvent(REVERSAL, reversal.displacedReceipt());
+    Receipt current = reversal.current();
+    if (current == null || !hasRecoveryReceipt(reversal)) {
+      return displacedHash;
+    }
+    long height = current.blockProof().header().height();
+    return hash.hashLong(displacedHash + (height << Integer.SIZE) + current.leafIndex()).asLong();
   }
 
   private long hashEvent(byte kind, Receipt receipt) {

@@ -59,6 +59,9 @@ public interface FeedTransport {
   /** Returns the threads that decode batches ahead of the feed's reader. */
   Executor getWorkers();
 
+  /** Blocks for {@code timeoutMillis}, while the feed has no call to wait for. */
+  void awaitTimeout(long timeoutMillis) throws InterruptedException;
+
   long getTimeMillis();
 
   /** Returns the time since 1970, to compare with that of a block. */

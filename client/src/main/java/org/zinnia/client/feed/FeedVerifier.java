@@ -46,6 +46,7 @@ public final class FeedVerifier {
   /**
    * A batch that has passed every check.
    *
+   * @param unprovenReversals those of {@code reversals} whose disposition is the replica's claim
    * @param withdrawsEvents whether the feed has delivered the events of {@code reversals}
    * @param isBehind whether another replica is likely to have more
    * @param reversedBlockCount the number of displaced blocks passed since the previous batch
@@ -53,6 +54,7 @@ public final class FeedVerifier {
   public record VerifiedBatch(
       List<Receipt> transfers,
       List<ReversalProof> reversals,
+      List<ReversalProof> unprovenReversals,
       boolean withdrawsEvents,
       Wire.EventCursor position,
       Wire.EventBatch.Reversals reversalState,
@@ -71,23 +73,11 @@ public final class FeedVerifier {
       return !isStale && isOnHistory();
     }
 
-    /**
-     * Returns the batch as a feed takes it from an untrusted replica. That can remove the current
-     * receipt of a kept entry, and the trusted one then has no reversal that corrects it, except
-     * for the events of a saved feed. An audit delivers the true ones that this omits.
-     *
-     * @param keepsEventReversals whether to keep those of applied transfers
-     */
-    public VerifiedBatch omitUnprovenReversals(boolean keepsEventReversals) {
+    VerifiedBatch replaceReversals(List<ReversalProof> all, List<ReversalProof> unproven) {
       return new VerifiedBatch(
           transfers,
-          reversals.stream()
-              .filter(
-                  reversal ->
-                      reversal.current() != null
-                          || (keepsEventReversals
-                              && isAppliedTransfer(reversal.displacedReceipt())))
-              .toList(),
+          all,
+          unproven,
           withdrawsEvents,
           position,
           reversalState,
@@ -95,6 +85,26 @@ public final class FeedVerifier {
           isBehind,
           isProgress,
           reversedBlockCount);
+    }
+
+    /** Returns a batch from {@code previous} that ends with the first reversals of this one. */
+    VerifiedBatch createPrefix(List<ReversalProof> first, Wire.EventCursor previous) {
+      var passed = createSegmentAfter(first.getLast().displacedReceipt());
+      var next = previous.toBuilder().setEpoch(position.getEpoch()).clearSegments();
+      for (Wire.EventCursor.SegmentPosition segment : position.getSegmentsList()) {
+        next.addSegments(segment.getTipHash().equals(passed.getTipHash()) ? passed : segment);
+      }
+      return new VerifiedBatch(
+          List.of(),
+          first,
+          List.of(),
+          withdrawsEvents,
+          next.build(),
+          Wire.EventBatch.Reversals.REVERSALS_REMAINING,
+          isStale,
+          isBehind,
+          true,
+          0);
     }
   }
 
@@ -130,6 +140,7 @@ public final class FeedVerifier {
       return new VerifiedBatch(
           List.of(),
           List.of(),
+          List.of(),
           false,
           position,
           Wire.EventBatch.Reversals.REVERSALS_REMAINING,
@@ -158,6 +169,7 @@ public final class FeedVerifier {
     return new VerifiedBatch(
         transfers,
         reversals,
+        selectUnprovenReversals(reversals, history),
         batch.getDisplaced().getWithdrawsEvents(),
         position,
         batch.getReversals(),
@@ -261,6 +273,25 @@ public final class FeedVerifier {
       reversedLeafIndexes.put(key, lastLeafIndex);
     }
     return reversals;
+  }
+
+  /** All {@code reversals} are of one block, so the result is the same for each current block. */
+  private static List<ReversalProof> selectUnprovenReversals(
+      List<ReversalProof> reversals, EpochHistory history) {
+    Set<BlockProof> provingBlocks = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<ReversalProof> unproven = new ArrayList<>();
+    for (ReversalProof reversal : reversals) {
+      Receipt current = reversal.current();
+      if (current != null && provingBlocks.contains(current.blockProof())) {
+        continue;
+      }
+      if (current == null || !ReversalConfirmation.isDispositionProven(reversal, history)) {
+        unproven.add(reversal);
+      } else if (!current.content().id().isSequence()) {
+        provingBlocks.add(current.blockProof());
+      }
+    }
+    return unproven;
   }
 
   /**
@@ -476,6 +507,18 @@ public final class FeedVerifier {
           .setHeight(segment.getHeight())
           .setLeafIndex(segment.getLeafIndex());
     }
+  }
+
+  /** Returns whether {@link #copySegments} can have dropped a segment of {@code position}. */
+  static boolean isAtSegmentLimit(Wire.EventCursor position, EpochHistory history) {
+    if (position.getSegmentsCount() < MAXIMUM_UNLISTED_SEGMENT_COUNT) {
+      return false;
+    }
+    Set<ByteString> listedTips = collectListedTips(history);
+    return position.getSegmentsList().stream()
+            .filter(segment -> !listedTips.contains(segment.getTipHash()))
+            .count()
+        >= MAXIMUM_UNLISTED_SEGMENT_COUNT;
   }
 
   /** Returns a mutable set of the tip hashes of the displaced segments that the decisions list. */

@@ -97,6 +97,13 @@ public record GrpcFeedTransport(RuntimeCore runtime, Caller caller) implements F
   }
 
   @Override
+  public void awaitTimeout(long timeoutMillis) throws InterruptedException {
+    if (!caller.getLoop().isCurrentThread()) {
+      Thread.sleep(timeoutMillis);
+    }
+  }
+
+  @Override
   public long getTimeMillis() {
     return runtime.getNowMillis();
   }

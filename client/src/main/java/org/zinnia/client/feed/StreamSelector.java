@@ -94,6 +94,11 @@ public final class StreamSelector implements AutoCloseable {
     return bank == getTrustedBank();
   }
 
+  /** Returns whether the feed's replica is the bank's own, or the only one that it may read. */
+  boolean isSoleAuthority() {
+    return bank == ownBank || banks.size() == 1;
+  }
+
   boolean isNearTip() {
     return stream != null && stream.isNearTip();
   }
