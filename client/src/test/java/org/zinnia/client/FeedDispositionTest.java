@@ -33,6 +33,7 @@ import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
@@ -220,6 +221,37 @@ class FeedDispositionTest {
     var cursor = readUntil(feed, _ -> !tips.hasNext()).cursor();
 
     serveReversals(5, List.of(withdrawal));
+    var repeat = openFeed(4, FeedMode.SAVED, cursor).readBatch();
+
+    assertThat(repeat.reversals()).hasSize(1);
+    assertThat(repeat.mayRepeat()).isTrue();
+  }
+
+  /** The decision lists block 1 in the first segment, and the second segment is its child. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksARepeatUnderTheTipOfAnotherListedSegment(boolean isOwnTipFirst) throws Exception {
+    Receipt displaced = replicas.chain.executeEntry(createPayment(0));
+    BlockProof child = replicas.chain.executeEntry(createPayment(1)).blockProof();
+    BlockHeader header = displaced.blockProof().header();
+    var descendant =
+        new BlockProof.Descendant(child.header(), replicas.chain.buildHistory(2).getPath(1));
+    var underChild =
+        new Receipt(
+            displaced.content(),
+            Outcome.APPLIED,
+            0,
+            List.of(),
+            new BlockProof(header, descendant, child.certificate()));
+    replicas.chain.listedSegments =
+        List.of(
+            new DisplacedSegment(header.computeId(), 0, 0, true),
+            new DisplacedSegment(child.header().computeId(), 1, 0, true));
+    replicas.chain.recoverFromFork(0);
+    serveReversals(5, List.of(replicas.createWithdrawal(isOwnTipFirst ? displaced : underChild)));
+    var cursor = openFeed(4, FeedMode.SAVED).readBatch().cursor();
+
+    serveReversals(5, List.of(replicas.createWithdrawal(isOwnTipFirst ? underChild : displaced)));
     var repeat = openFeed(4, FeedMode.SAVED, cursor).readBatch();
 
     assertThat(repeat.reversals()).hasSize(1);

@@ -21,6 +21,7 @@ import org.zinnia.client.grpc.Wire;
 @Timeout(120)
 class FeedRaceTest {
   private static final int EVENT_COUNT = 150;
+  private static final long SHORT_CATCH_UP_MILLIS = 10_000;
 
   private final MockFeedTransport replicas = new MockFeedTransport();
   private final List<EventFeed.Batch> batches = new ArrayList<>();
@@ -58,14 +59,29 @@ class FeedRaceTest {
 
   @Test
   void staysInAShortCatchUpIfTheOthersHaveAsManyFeeds() throws Exception {
-    setLoad(1, 2, 60);
+    setLoad(1, 2, 100);
     setLoad(2, 2, 20);
 
-    readBacklog(List.of(1, 2));
+    readUntil(openFeed(List.of(1, 2)), SHORT_CATCH_UP_MILLIS);
 
     assertThat(batches).allMatch(batch -> batch.replicaBank() == 1);
     assertThat(replicas.callCount).isBetween(2, 6);
     assertThat(replicas.lastRequest.getCatchingUpFeedLimit()).isOne();
+  }
+
+  /** The other replica is five times as fast. A feed gains on the log from 60 blocks a second. */
+  @ParameterizedTest
+  @CsvSource({"7, 1", "5, 2"})
+  void staysInALongCatchUpThatGainsIfTheOthersHaveAsManyFeeds(
+      int blockCountPerBatch, int expectedBank) throws Exception {
+    replicas.blockCountPerBatch = blockCountPerBatch;
+    replicas.addTransfers((2 * blockCountPerBatch - 1) * EVENT_COUNT);
+    setLoad(1, 2, 100);
+    setLoad(2, 2, 20);
+
+    readUntil(openFeed(List.of(1, 2)), 2 * SHORT_CATCH_UP_MILLIS);
+
+    assertThat(batches).map(EventFeed.Batch::replicaBank).isSorted().endsWith(expectedBank);
   }
 
   @ParameterizedTest
@@ -101,18 +117,18 @@ class FeedRaceTest {
 
   @Test
   void startsNoRaceInAShortCatchUpAloneAtOneOfTheNearestReplicas() throws Exception {
-    setLoad(1, 1, 60);
+    setLoad(1, 1, 100);
 
-    readBacklog(List.of(1, 2, 3));
+    readUntil(openFeed(List.of(1, 2, 3)), SHORT_CATCH_UP_MILLIS);
 
     assertThat(replicas.callCount).isOne();
   }
 
   @Test
   void startsNoRaceInAShortCatchUpAtTheOwnReplica() throws Exception {
-    setLoad(0, 5, 60);
+    setLoad(0, 5, 100);
 
-    readBacklog(List.of(0, 1, 2, 3));
+    readUntil(openFeed(List.of(0, 1, 2, 3)), SHORT_CATCH_UP_MILLIS);
 
     assertThat(replicas.callCount).isOne();
   }
@@ -165,17 +181,18 @@ class FeedRaceTest {
 
     while (replicas.getTimeMillis() < 150_000) {
       replicas.addTransfers(1);
-      batches.add(readUntil(feed, replicas.getTimeMillis() + 10_000));
+      readUntil(feed, replicas.getTimeMillis() + 10_000);
     }
 
     assertThat(batches.getLast().replicaBank()).isZero();
   }
 
   /** No replica is faster than 1, until the other feeds of the near replica 2 have finished. */
-  @Test
-  void racesANearReplicaAgainBeforeItHasTriedAllFarOnes() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {400, 800})
+  void racesANearReplicaAgainBeforeItHasTriedAllFarOnes(long otherIntervalMillis) throws Exception {
     List<Integer> banks = IntStream.rangeClosed(1, 17).boxed().toList();
-    banks.forEach(bank -> setLoad(bank, 2, 800));
+    banks.forEach(bank -> setLoad(bank, 2, otherIntervalMillis));
     setLoad(1, 3, 400);
     replicas.onCall =
         (_, _) -> {
@@ -227,11 +244,11 @@ class FeedRaceTest {
   }
 
   private EventFeed.Batch readUntil(EventFeed feed, long endMillis) throws InterruptedException {
-    EventFeed.Batch batch;
     do {
-      batch = feed.readBatch();
+      batches.add(feed.readBatch());
     } while (replicas.getTimeMillis() < endMillis);
-    return batch;
+    assertThat(batches).flatMap(EventFeed.Batch::transfers).doesNotHaveDuplicates();
+    return batches.getLast();
   }
 
   private EventFeed readBacklog(List<Integer> banks) throws InterruptedException {

@@ -36,6 +36,7 @@ import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.Decision;
+import org.zinnia.protocol.epoch.DisplacedSegment;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.epoch.EpochRecord;
 import org.zinnia.protocol.evidence.Proof;
@@ -70,6 +71,9 @@ final class MockChain {
 
   /** The previous horizon. The ids and references up to this height are forgotten. */
   volatile long forgottenHeight;
+
+  /** The displaced segments of the next decision. */
+  volatile List<DisplacedSegment> listedSegments = List.of();
 
   private final List<Execution> executions = new ArrayList<>();
   private final Map<EntryId, Integer> arrivalIndexes = new HashMap<>();
@@ -337,7 +341,7 @@ final class MockChain {
             proofs,
             null,
             getHeader(executions.size()),
-            List.of(),
+            listedSegments,
             history.getCommittee().getAdminKeys());
     BlockHeader header =
         createHeader(Instance.EPOCH_CHANGE, 1, decision.computeDigest(), Digest.ZERO, Digest.ZERO);

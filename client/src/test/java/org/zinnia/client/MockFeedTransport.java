@@ -20,6 +20,7 @@ import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
+import org.zinnia.protocol.hash.MerkleTree;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -53,6 +54,9 @@ class MockFeedTransport implements FeedTransport {
 
   /** Their answers to {@link #submitReceipt} have no current receipt. */
   final Set<Integer> banksOmittingCurrentReceipts = new HashSet<>();
+
+  /** A batch passes this many blocks, and has the event of only the last one. */
+  int blockCountPerBatch = 1;
 
   long pollMillis = 100;
   long wallTimeMillis;
@@ -172,15 +176,13 @@ class MockFeedTransport implements FeedTransport {
       // The block at each height has one transfer, whose number is one less.
       MockChain branch = branches.getOrDefault(bank, chain);
       batch.getViewBuilder().setHeight(branch.listExecutions().size());
-      Receipt receipt = branch.findReceipt(cursor.getHeight());
+      Receipt receipt = branch.findReceipt(cursor.getHeight() + blockCountPerBatch - 1);
       if (receipt != null) {
         BlockProof proof = receipt.blockProof();
         batch.addBlocks(encodeReceipt(receipt));
+        MerkleTree history = branch.buildHistory((int) proof.header().height());
         for (int height = 1; height < proof.header().height(); height++) {
-          batch.putAncestorPaths(
-              height,
-              WireCodec.encodePath(
-                  branch.buildHistory((int) proof.header().height()).getPath(height)));
+          batch.putAncestorPaths(height, WireCodec.encodePath(history.getPath(height)));
         }
         cursor =
             cursor.toBuilder()

@@ -180,6 +180,9 @@ public final class FeedTracker {
     if (batch.reversals().isEmpty()) {
       return false;
     }
+    if (isListedUnderOtherTip(batch, history)) {
+      return true;
+    }
     Receipt first = batch.reversals().getFirst().displacedReceipt();
     long parentHeight = first.blockProof().header().height() - 1;
     ByteString tip = WireCodec.encodeValue(first.blockProof().certificate().getBlockId().hash());
@@ -264,8 +267,8 @@ public final class FeedTracker {
     if (!isTrusted && isLastMarkOfBranch(previous, history)) {
       state.addClosedEpochMarks(state.getDelivered());
     }
-    if (FeedVerifier.isAtSegmentLimit(position, history)) {
-      // The reversals of a dropped segment can come again.
+    if (FeedVerifier.isAtSegmentLimit(position, history) || isListedUnderOtherTip(batch, history)) {
+      // The segments no longer show every delivered reversal, so those can come again.
       state.setWithdrawalEpoch(Math.max(state.getWithdrawalEpoch(), position.getEpoch()));
     }
     if (isTrusted) {
@@ -399,6 +402,23 @@ public final class FeedTracker {
         && position.getEpoch() <= history.getEpoch()
         && !position.getBlockHash().isEmpty()
         && !isSurviving(position, history);
+  }
+
+  /**
+   * Returns whether the block of the reversals is below the listed segment of its certified tip.
+   */
+  private static boolean isListedUnderOtherTip(
+      FeedVerifier.VerifiedBatch batch, EpochHistory history) {
+    if (batch.reversals().isEmpty()) {
+      return false;
+    }
+    BlockProof proof = batch.reversals().getFirst().displacedReceipt().blockProof();
+    BlockId tip = proof.certificate().getBlockId();
+    return history.getRecords().stream()
+        .flatMap(record -> record.decision().displaced().stream())
+        .anyMatch(
+            segment ->
+                segment.tip().equals(tip) && proof.header().height() <= segment.parentHeight());
   }
 
   private void cancelAudit() {
