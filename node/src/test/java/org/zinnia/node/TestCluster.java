@@ -78,8 +78,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** A node is active with a quorum, but lags until it is connected to the leader. */
   public void startAllNodes() throws IOException {
+    startAllNodes(Map.of());
+  }
+
+  /** {@code hooksByIndex} has the nodes that need hooks. */
+  public void startAllNodes(Map<Integer, NodeHooks> hooksByIndex) throws IOException {
     for (int index = 0; index < configFiles.size(); index++) {
-      startNode(index, Map.of(), NodeHooks.NONE);
+      startNode(index, Map.of(), hooksByIndex.getOrDefault(index, NodeHooks.NONE));
     }
     for (int index : nodes.keySet()) {
       TestNetwork.waitUntil(

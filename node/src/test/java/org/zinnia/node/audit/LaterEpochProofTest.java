@@ -8,19 +8,24 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.consensus.message.GossipMessage;
+import org.zinnia.consensus.message.Message;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
+import org.zinnia.node.hook.MessageInterceptor;
 import org.zinnia.node.hook.NodeHooks;
 import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
+import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.document.Culprit;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
@@ -28,6 +33,7 @@ import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.evidence.Proof;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
+import org.zinnia.transport.api.SocketHook;
 
 /** Before the sides of a fork meet, its culprits publish a proof against themselves of epoch 7. */
 @Timeout(240)
@@ -36,6 +42,25 @@ class LaterEpochProofTest {
   private static final Rank HIGH_RANK = new Rank(1_000, 1_000_000);
 
   @TempDir Path directory;
+
+  private final DecisionFilter decisionFilter = new DecisionFilter();
+
+  /**
+   * With five of seven seats proven, each other seat can decide a successor alone, and two do so if
+   * one times out. So node 1 learns of the proof only from the epoch record of node 0. It still
+   * gets the statuses, which gossip the certificates.
+   */
+  private static final class DecisionFilter implements MessageInterceptor {
+    private volatile boolean isAwaitingRecord;
+
+    @Override
+    public @Nullable Message interceptInbound(PublicKey peer, Message message) {
+      if (message instanceof GossipMessage.EpochRecordMessage) {
+        isAwaitingRecord = false;
+      }
+      return !isAwaitingRecord || message instanceof GossipMessage.Status ? message : null;
+    }
+  }
 
   @Test
   void namesTheCulpritsOfABundleWhoseUnsignedProofsAreRemoved() throws IOException {
@@ -145,7 +170,7 @@ class LaterEpochProofTest {
   /** The nodes of {@link #CULPRITS} stop after the first checkpoint. */
   private TestCluster startSevenNodes() throws IOException {
     var cluster = new TestCluster(directory, 7);
-    cluster.startAllNodes();
+    cluster.startAllNodes(Map.of(1, new NodeHooks(SocketHook.NONE, decisionFilter, false)));
     for (int index : List.of(0, 1)) {
       cluster.waitUntilActive(index);
       TestNetwork.waitUntil(
@@ -163,7 +188,8 @@ class LaterEpochProofTest {
         cluster, cluster.getHost(0).getHead().history(), rank, CULPRITS);
   }
 
-  private static void closeEpoch(TestCluster cluster) {
+  private void closeEpoch(TestCluster cluster) {
+    decisionFilter.isAwaitingRecord = true;
     Proof proof = cluster.network.createEquivocation(7, CULPRITS.toArray());
     cluster.getHost(0).runOnCore(replica -> replica.submitProof(proof)).join();
     for (int index : List.of(0, 1)) {
