@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus.Phase;
 import org.zinnia.testbed.record.StatusSample;
 
 /** The status samples of one replica, in order of time. */
@@ -48,11 +49,18 @@ public final class StatusTimeline {
       for (StatusSample sample : processSamples) {
         if (sample.state() == ReplicaState.ACTIVE || sample.state() == ReplicaState.CONFLICT) {
           startedEpoch = sample.epoch();
-        } else if (sample.state() == ReplicaState.RECOVERING && sample.epoch() > startedEpoch) {
+        } else if (sample.epoch() > startedEpoch && isApplyingDecision(sample)) {
           replaySamples.add(sample);
         }
       }
     }
+  }
+
+  /** The state alone also covers the decision that ends the sample's epoch. */
+  private static boolean isApplyingDecision(StatusSample sample) {
+    return sample.state() == ReplicaState.RECOVERING
+        && (sample.recoveryPhase() == Phase.RECONCILING
+            || sample.recoveryPhase() == Phase.REPLAYING);
   }
 
   /** Omits the replay with which {@code epoch} begins, which belongs to the previous conflict. */
@@ -72,6 +80,7 @@ public final class StatusTimeline {
         .filter(sample -> sample.timeMicros() >= timeMicros + Freeze.MARGIN_MICROS)
         .findFirst()
         .filter(sample -> sample.epoch() == epoch && sample.height() < height)
+        .filter(sample -> sample.recoveryPhase() == Phase.REPLAYING)
         .filter(replaySamples::contains)
         .isPresent();
   }

@@ -1,6 +1,7 @@
 package org.zinnia.testbed.record;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
 import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.protocol.codec.ByteReader;
@@ -12,6 +13,7 @@ import org.zinnia.simulator.adversary.MisbehaviorMode;
 /**
  * What one replica reported about itself at one time.
  *
+ * @param recoveryPhase null outside an epoch change and its replay
  * @param members the banks with a seat
  * @param attackFlags the attacks that a malicious process has carried out, one bit for each
  */
@@ -19,6 +21,7 @@ public record StatusSample(
     long timeMicros,
     long processId,
     ReplicaState state,
+    ReplicaStatus.@Nullable Phase recoveryPhase,
     long sinceMillis,
     boolean isStale,
     boolean isSigning,
@@ -38,18 +41,20 @@ public record StatusSample(
   /** In {@code attackFlags}: the process has taken the node over in an upgrade. */
   public static final long UPGRADE_FLAG = 1L << 62;
 
-  private static final int VERSION = 3;
-  static final int LENGTH = 1 + 8 + 8 + 1 + 8 + 3 + 4 + 4 + 3 * 8 + 1 + 2 * 16 + 4 * 8;
+  private static final int VERSION = 4;
+  static final int LENGTH = 1 + 8 + 8 + 2 + 8 + 3 + 4 + 4 + 3 * 8 + 1 + 2 * 16 + 4 * 8;
 
   /** The process's totals since its start. */
   public record Usage(long cpuMicros, long peakResidentBytes) {}
 
   public static StatusSample fromStatus(
       long timeMicros, ReplicaStatus status, long attackFlags, Usage usage) {
+    ReplicaStatus.Recovery recovery = status.recovery();
     return new StatusSample(
         timeMicros,
         ProcessHandle.current().pid(),
         status.state(),
+        recovery == null ? null : recovery.phase(),
         status.sinceMillis(),
         status.isStale(),
         status.isSigning(),
@@ -88,6 +93,7 @@ public record StatusSample(
         reader.readLong(),
         reader.readLong(),
         reader.readEnum(ReplicaState.values()),
+        readRecoveryPhase(reader),
         reader.readLong(),
         reader.readBoolean(),
         reader.readBoolean(),
@@ -105,6 +111,11 @@ public record StatusSample(
         new Usage(reader.readLong(), reader.readLong()));
   }
 
+  private static ReplicaStatus.@Nullable Phase readRecoveryPhase(ByteReader reader) {
+    int code = reader.readByte();
+    return code == 0 ? null : ReplicaStatus.Phase.values()[code - 1];
+  }
+
   @Override
   public void write(ByteWriter writer) {
     writer
@@ -112,6 +123,7 @@ public record StatusSample(
         .writeLong(timeMicros)
         .writeLong(processId)
         .writeByte(state.ordinal())
+        .writeByte(recoveryPhase == null ? 0 : 1 + recoveryPhase.ordinal())
         .writeLong(sinceMillis)
         .writeBoolean(isStale)
         .writeBoolean(isSigning)

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.consensus.api.BlockStep;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus.Phase;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.committee.BankSet;
@@ -323,11 +325,21 @@ class PromiseCheckerTest {
 
   @Test
   void acceptsAReceiptWhileItsOriginIsStillInTheReplay() throws IOException {
+    holdReplicaZeroBelowEpochOne(Phase.REPLAYING);
+    assertNoAcceptanceIsReported();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DECIDING", "RECONCILING"})
+  void findsAReceiptWhileItsOriginIsInAnotherPhaseOfARecovery(Phase phase) throws IOException {
+    holdReplicaZeroBelowEpochOne(phase);
+    assertViolation(Promise.CONFLICT_REFUSES_WRITES, "replica 0 accepted transfer");
+  }
+
+  private void holdReplicaZeroBelowEpochOne(Phase phase) throws IOException {
     freezeReplicaZeroInEpochOne();
     editor.editSamples(
-        0, sample -> sample.epoch() == 0 ? sample : RecordEditor.changeHeight(sample, 1));
-
-    assertNoAcceptanceIsReported();
+        0, sample -> sample.epoch() == 0 ? sample : RecordEditor.changeRecovery(sample, phase, 1));
   }
 
   private void assertNoAcceptanceIsReported() throws IOException {
@@ -572,17 +584,18 @@ class PromiseCheckerTest {
     assertViolation(Promise.ORDER_HAS_ONE_RESULT, "has no final result");
   }
 
+  /** The run's few random lookups can all be at heights of the fork, which are not checked. */
   @Test
   void findsALookupThatMissesAnOrder() throws IOException {
+    var applied = findFirstApplied();
+    long height =
+        editor.readBlocks().stream().mapToLong(block -> block.header().height()).max().orElseThrow()
+            + 1;
     editor.editGatewayRecords(
         record ->
-            record instanceof TrafficRecord.Lookup lookup
+            record instanceof TrafficRecord.BalanceRead
                 ? new TrafficRecord.Lookup(
-                    lookup.timeMicros(),
-                    lookup.gateway(),
-                    lookup.orderNumber(),
-                    lookup.height(),
-                    false)
+                    record.timeMicros(), applied.gateway(), applied.orderNumber(), height, false)
                 : record);
     assertViolation(Promise.ORDER_HAS_ONE_RESULT, "misses the execution");
   }

@@ -11,7 +11,9 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus.Phase;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.testbed.record.ChainExport;
@@ -89,13 +91,26 @@ record RecordEditor(RecordDirectory records) {
       BankSet members,
       long attackFlags) {
     return copySample(
-        sample, state, isSigning, members, attackFlags, sample.height(), sample.checkpointHeight());
+        sample,
+        state,
+        sample.recoveryPhase(),
+        isSigning,
+        members,
+        attackFlags,
+        sample.height(),
+        sample.checkpointHeight());
   }
 
   static StatusSample changeHeight(StatusSample sample, long height) {
+    return changeRecovery(sample, sample.recoveryPhase(), height);
+  }
+
+  static StatusSample changeRecovery(
+      StatusSample sample, @Nullable Phase recoveryPhase, long height) {
     return copySample(
         sample,
         sample.state(),
+        recoveryPhase,
         sample.isSigning(),
         sample.members(),
         sample.attackFlags(),
@@ -107,6 +122,7 @@ record RecordEditor(RecordDirectory records) {
     return copySample(
         sample,
         sample.state(),
+        sample.recoveryPhase(),
         sample.isSigning(),
         sample.members(),
         sample.attackFlags(),
@@ -117,6 +133,7 @@ record RecordEditor(RecordDirectory records) {
   private static StatusSample copySample(
       StatusSample sample,
       ReplicaState state,
+      @Nullable Phase recoveryPhase,
       boolean isSigning,
       BankSet members,
       long attackFlags,
@@ -126,6 +143,7 @@ record RecordEditor(RecordDirectory records) {
         sample.timeMicros(),
         sample.processId(),
         state,
+        recoveryPhase,
         sample.sinceMillis(),
         sample.isStale(),
         isSigning,

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.consensus.api.ReplicaState.ACTIVE;
 import static org.zinnia.consensus.api.ReplicaState.CONFLICT;
 import static org.zinnia.consensus.api.ReplicaState.RECOVERING;
+import static org.zinnia.consensus.api.ReplicaStatus.Phase.DECIDING;
+import static org.zinnia.consensus.api.ReplicaStatus.Phase.RECONCILING;
+import static org.zinnia.consensus.api.ReplicaStatus.Phase.REPLAYING;
+import static org.zinnia.consensus.api.ReplicaStatus.Phase.REPORTING;
 import static org.zinnia.testbed.record.StatusSamples.createSample;
 
 import java.util.List;
@@ -17,11 +21,11 @@ class StatusTimelineTest {
   private final StatusTimeline timeline =
       new StatusTimeline(
           List.of(
-              createSample(SECOND_MICROS, CONFLICT, 0, 10),
-              createSample(2 * SECOND_MICROS, RECOVERING, 0, 10),
-              createSample(3 * SECOND_MICROS, RECOVERING, 1, 12),
+              createSample(SECOND_MICROS, CONFLICT, REPORTING, 0, 10),
+              createSample(2 * SECOND_MICROS, RECOVERING, DECIDING, 0, 10),
+              createSample(3 * SECOND_MICROS, RECOVERING, REPLAYING, 1, 12),
               createSample(4 * SECOND_MICROS, ACTIVE, 1, 20),
-              createSample(5 * SECOND_MICROS, RECOVERING, 1, 30)));
+              createSample(5 * SECOND_MICROS, RECOVERING, DECIDING, 1, 30)));
 
   @Test
   void countsAReplayTowardsNeitherConflict() {
@@ -40,5 +44,23 @@ class StatusTimelineTest {
     assertThat(timeline.isReplayingBelow(SECOND_MICROS, 1, 13)).isFalse();
     assertThat(timeline.isReplayingBelow(SECOND_MICROS, 0, 13)).isFalse();
     assertThat(timeline.isReplayingBelow(4 * SECOND_MICROS, 1, 31)).isFalse();
+  }
+
+  @Test
+  void countsARestartedProcessThatDecidesTowardsTheConflict() {
+    var sample = createSample(SECOND_MICROS, RECOVERING, DECIDING, 1, 30);
+    var restarted = new StatusTimeline(List.of(sample));
+
+    assertThat(restarted.streamConflictSamples(1)).containsExactly(sample);
+    assertThat(restarted.isReplayingBelow(0, 1, 31)).isFalse();
+  }
+
+  @Test
+  void isNotReplayingWhileItReconciles() {
+    var reconciling =
+        new StatusTimeline(List.of(createSample(SECOND_MICROS, RECOVERING, RECONCILING, 1, 12)));
+
+    assertThat(reconciling.streamConflictSamples(1)).isEmpty();
+    assertThat(reconciling.isReplayingBelow(0, 1, 13)).isFalse();
   }
 }

@@ -1,6 +1,8 @@
 package org.zinnia.testbed.record;
 
+import org.jspecify.annotations.Nullable;
 import org.zinnia.consensus.api.ReplicaState;
+import org.zinnia.consensus.api.ReplicaStatus.Phase;
 import org.zinnia.protocol.committee.BankSet;
 
 /** Samples of one process in a committee of four. */
@@ -9,10 +11,16 @@ public final class StatusSamples {
 
   public static StatusSample createSample(
       long timeMicros, ReplicaState state, int epoch, long height) {
+    return createSample(timeMicros, state, null, epoch, height);
+  }
+
+  public static StatusSample createSample(
+      long timeMicros, ReplicaState state, @Nullable Phase recoveryPhase, int epoch, long height) {
     return new StatusSample(
         timeMicros,
         1,
         state,
+        recoveryPhase,
         0,
         /* isStale= */ state != ReplicaState.ACTIVE,
         /* isSigning= */ true,
