@@ -3,6 +3,7 @@ package org.zinnia.promises.check;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ final class ControlState {
   private final int adminQuorum;
   private final Deque<Exchange<Event.Result>> remainingControls = new ArrayDeque<>();
   private final Map<Gateway, Control.Limit> limits = new HashMap<>();
+  private final Map<Gateway, List<Control.Limit>> requestedLimits = new HashMap<>();
   private final Set<Gateway> revokedGateways = new HashSet<>();
   private final Map<Period, Long> periodSums = new HashMap<>();
   private final Map<List<Object>, Integer> approvalCounts = new HashMap<>();
@@ -46,6 +48,14 @@ final class ControlState {
 
   ControlState(RecordIndex index) {
     adminQuorum = index.setup.bankCount() * 2 / 3 + 1;
+    for (Event.Request request : index.listEvents(Event.Request.class)) {
+      if (request.control() instanceof Control.Limit limit) {
+        requestedLimits
+            .computeIfAbsent(
+                new Gateway(request.bank(), limit.gatewayIndex()), _ -> new ArrayList<>())
+            .add(limit);
+      }
+    }
     Set<String> ids = new HashSet<>();
     index.results.stream()
         .filter(exchange -> exchange.request().control() != null)
@@ -99,6 +109,18 @@ final class ControlState {
     return transfer.amount() > limit.transferLimit() || sum > limit.periodLimit()
         ? "LIMIT_EXCEEDED"
         : null;
+  }
+
+  /** Any limit that an admin has sent can have been in force on a displaced branch. */
+  boolean canBeRejectedByRequestedLimit(Execution execution) {
+    List<Control.Limit> requested = requestedLimits.getOrDefault(new Gateway(execution), List.of());
+    int debitIndex = Transfer.parseIndex(requireNonNull(execution.transfer()).debit());
+    return switch (execution.outcome()) {
+      case "NOT_AUTHORIZED" -> requested.stream().anyMatch(limit -> debitIndex > limit.lastIndex());
+      case "LIMIT_EXCEEDED" ->
+          requested.stream().anyMatch(limit -> debitIndex <= limit.lastIndex());
+      default -> false;
+    };
   }
 
   void addPayment(Execution execution) {

@@ -18,10 +18,6 @@ import org.zinnia.promises.record.Transfer;
 
 /** Executes the history by the rules of docs/ledger.md, and compares the outcomes and the reads. */
 final class LedgerChecks {
-  /** {@link ForkChecks} compares these outcomes of a replay with the displaced ones. */
-  private static final Set<String> KEPT_REJECTIONS =
-      Set.of("INSUFFICIENT_FUNDS", "NOT_AUTHORIZED", "LIMIT_EXCEEDED");
-
   private final RecordIndex index;
   private final Findings findings;
   private final ControlState controls;
@@ -80,7 +76,11 @@ final class LedgerChecks {
         isReferencePaid
             ? "DUPLICATE_REPAYMENT"
             : requireNonNullElse(rejection, hasFunds ? "APPLIED" : "INSUFFICIENT_FUNDS");
-    boolean keepsRejection = block.isReplay() && KEPT_REJECTIONS.contains(execution.outcome());
+    // ForkChecks compares such a rejection with the displaced outcome, if a client has that.
+    boolean keepsRejection =
+        block.isReplay()
+            && (execution.outcome().equals("INSUFFICIENT_FUNDS")
+                || controls.canBeRejectedByRequestedLimit(execution));
     if (!block.isReplay()) {
       findings.checkCase(
           Promise.CONTROLS_ARE_ENFORCED,

@@ -105,6 +105,18 @@ class FindingsTest {
             "'History'",
             "APPLIED(','epoch':1)",
             "LIMIT_EXCEEDED$1"),
+        new Edit(
+            OUTCOME_FOLLOWS_RULES,
+            "is not APPLIED",
+            "'History'",
+            "APPLIED(','epoch':1)",
+            "LIMIT_EXCEEDED$1"),
+        new Edit(
+            OUTCOME_FOLLOWS_RULES,
+            "is not APPLIED",
+            "'History'",
+            "APPLIED(','epoch':1,'height':4)(.*?'isFinal':true)",
+            "NOT_AUTHORIZED$1$2,'gatewayIndex':5"),
         new Edit(TOO_OLD_ONLY_BEYOND_RETENTION, "too old", "'Setup'", "300000", "900000"),
         new Edit(LOOKUP_IS_CURRENT, "NOT_FOUND", "'id':4,", "'0/z'", "'0/a'"),
         new Edit(

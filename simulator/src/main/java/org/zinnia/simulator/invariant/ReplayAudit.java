@@ -18,6 +18,7 @@ import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.api.BlockSource;
 import org.zinnia.ledger.api.KeyTableLimits;
 import org.zinnia.ledger.api.MemoryPaymentIndex;
+import org.zinnia.ledger.api.RuleVersion;
 import org.zinnia.protocol.block.FullBlock;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockId;
@@ -374,23 +375,29 @@ final class ReplayAudit implements BlockSource {
   }
 
   private void checkReplayedOutcomes() {
-    Set<EntryContent> applied =
-        records.stream()
-            .flatMap(record -> record.decision().displaced().stream())
-            .flatMap(segment -> listResults(segment).stream())
-            .filter(result -> result.outcome == Outcome.APPLIED || isRejectedAsDone(result))
-            .map(Result::content)
-            .collect(Collectors.toSet());
+    Set<EntryContent> applied = collectDisplaced(result -> result.outcome == Outcome.APPLIED);
+    Set<EntryContent> rejectedAsDone = collectDisplaced(ReplayAudit::isRejectedAsDone);
     for (Result result : results) {
       Invariant.DISPLACED_FAILURE_IS_NOT_PAID.check(
           options,
           result.outcome != Outcome.APPLIED
               || !result.header.hasFlag(BlockHeader.REPLAY)
-              || applied.contains(result.content),
+              || applied.contains(result.content)
+              || (RuleVersion.of(result.header).isAtLeast(RuleVersion.VERSION_5)
+                  && rejectedAsDone.contains(result.content)),
           () ->
               "%s is applied by the replay at height %d, but by no displaced block"
                   .formatted(result.content, result.header.height()));
     }
+  }
+
+  private Set<EntryContent> collectDisplaced(Predicate<Result> condition) {
+    return records.stream()
+        .flatMap(record -> record.decision().displaced().stream())
+        .flatMap(segment -> listResults(segment).stream())
+        .filter(condition)
+        .map(Result::content)
+        .collect(Collectors.toSet());
   }
 
   private static boolean isRejectedAsDone(Result result) {
