@@ -34,7 +34,7 @@ With `Voter.castVotes` disabled, the tests of `consensus` passed, because only t
 
 Seventeen methods were then disabled one at a time. The first eight tests caught ten. Tests of a restart with intact state, of an equivocation and of a missing link raised that to thirteen.
 Four survive: `ForkDetector.examineCertificate`, `VoteMonitor.observeCertificate`, `Gossip.runTimers` and `BlockFetcher.runTimers`. We expected a fork across views and the loss of
-all gossip or block requests for a second to catch them. They did not. The first two replace each other in such short runs: with both disabled, a test fails. For the timers we did not find the other path.
+all gossip or block requests for a second to catch them. They did not. The first two replace each other in such short runs: with both disabled, a test fails. For the timers we did not find the other path. [Later tests](bugs/checks-that-could-not-fail.md#the-cores-own-tests) catch all four.
 
 ## `ReplicaContext` and `ReplicaParts`
 

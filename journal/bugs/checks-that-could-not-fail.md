@@ -25,8 +25,22 @@ It missed an outdated lookup after an epoch change, because few runs had such a 
 
 Each figure is from one run. Two attempts were too weak. With slow links and one open lookup for each replica, three epoch changes of 0.4.0 gave no wrong answer, so now one replica misses the last commits and the others have slow disks. With one deadline of three minutes, only the HTTP feeds failed: a slow library feed stood still for 90 s and then for 110 s, and passed.
 
+A replayed transfer could have any `NOT_AUTHORIZED` or `LIMIT_EXCEEDED`, unless a client had seen its displaced outcome. Now an admin must have sent a limit for that gateway which can give the outcome. `FindingsTest` plants both.
+
+## The core's own tests
+
+Four disabled methods had passed the tests of `consensus`. Each now fails a case of `ReplicaTest`.
+
+| Disabled method | Case | Why the earlier cases missed it |
+|---|---|---|
+| `ForkDetector.examineCertificate` | `provesACertificateThatConflictsOnlyWithItsStoredChain` | The monitor still had the votes. Without them the replica freezes all the same, so the case requires the proof. |
+| `VoteMonitor.observeCertificate` | `provesAVoteThatContradictsASignatureInACertificate` | Both sides of the contradiction were certificates, or both were loose votes. |
+| `Gossip.runTimers` | `detectsAForkFromThePeriodicStatusesAlone` | Other messages carry the same certificates. |
+| `BlockFetcher.runTimers` | `fetchesTheBlocksThatItMissedAlthoughItsFirstRequestsAreLost` | That unchanged case fails now. We did not look for the change that removed the other path. |
+
 ## The testbed
 
+- **A restarted process** that first reported `RECOVERING` after epoch 0 counted as replaying, even if it was deciding the next epoch. That could hide an early freeze, and a write during a conflict. A status sample now has the recovery's phase, and only `REPLAYING` excuses a receipt. `StatusTimelineTest` and `PromiseCheckerTest` plant the other phases. The checker no longer reads the samples of earlier runs.
 - **A power loss** can leave zeros in an unsynced file. The readers of status samples and JSON lines now skip them (`PowerLossTest`), and `cluster.json` is synced. No real power loss was tried.
 - **A trace's busy bank** was in one load process if the shard count equalled the bank count. A bank with over 10,000 rows in some second is now spread like a hot bank (`WorkloadTest`).
 - **`LostBranchRunTest`** recovered without load if its fork was slow. `await-fork` now delays the remaining transfers with the remaining events (`EventPlayerTest`).

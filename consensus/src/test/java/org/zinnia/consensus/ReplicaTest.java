@@ -179,23 +179,72 @@ class ReplicaTest {
     cluster.connectOnly(allHosts);
     BlockId id = cluster.settleTransfer(allHosts, 5, 105);
     Host faulty = allHosts.getLast();
-    Statement real = Statement.forBlock(StatementKind.PREPARE, faulty.store.requireHeader(id));
-    var conflicting =
-        new Statement(
-            real.kind(),
-            real.epoch(),
-            real.instance(),
-            real.rank(),
-            id.hashHistoryLeaf(),
-            real.justifyRank(),
-            real.isLastInView(),
-            real.dataDigest());
 
-    faulty.sendToAll(new VoteMessage(cluster.signVote(faulty.bank, conflicting)));
+    faulty.sendToAll(new VoteMessage(signConflictingVote(faulty, id)));
 
     cluster.waitUntil(
         cluster.getHosts(0, 1, 2, 3, 4, 5),
         host -> host.getStatus().provenFaulty().equals(BankSet.of(faulty.bank)));
+  }
+
+  @Test
+  void provesAVoteThatContradictsASignatureInACertificate() {
+    List<Host> quorum = cluster.getHosts(0, 1, 2, 3, 4);
+    cluster.connectOnly(quorum);
+    cluster.settleTransfer(quorum, 5, 105);
+    Host faulty = quorum.getFirst();
+    Certificate certificate =
+        Objects.requireNonNull(faulty.getReplica().getHead().commitCertificate());
+    Host receiver = allHosts.getLast();
+    Vote conflicting = signConflictingVote(faulty, certificate.getBlockId());
+    receiver.lossFilter = message -> !message.equals(new VoteMessage(conflicting));
+    cluster.connectOnly(List.of(faulty, receiver));
+    cluster.runFor(100);
+    faulty.sendToAll(new VoteMessage(conflicting));
+    cluster.runFor(100);
+    assertThat(receiver.getStatus().provenFaulty()).isEqualTo(BankSet.EMPTY);
+
+    receiver.getReplica().submitCertificate(certificate);
+
+    cluster.waitUntil(
+        List.of(receiver), host -> host.getStatus().provenFaulty().equals(BankSet.of(faulty.bank)));
+  }
+
+  @Test
+  void detectsAForkFromThePeriodicStatusesAlone() {
+    forkWithTwins(/* isCrossView= */ false);
+    List<Host> pair = cluster.getHosts(0, 2);
+    cluster.setMessageMapper(_ -> null);
+    cluster.connectOnly(pair);
+    cluster.runFor(1_000);
+    assertThat(pair).noneMatch(host -> host.getStatus().state() == ReplicaState.CONFLICT);
+
+    cluster.setMessageMapper(message -> message instanceof GossipMessage.Status ? message : null);
+
+    cluster.waitUntil(pair, host -> host.getStatus().state() == ReplicaState.CONFLICT);
+  }
+
+  /** After its restart, the receiver has no vote that the certificate contradicts. */
+  @Test
+  void provesACertificateThatConflictsOnlyWithItsStoredChain() {
+    cluster.connectOnly(allHosts);
+    BlockId id = cluster.settleTransfer(allHosts, 5, 105);
+    Host receiver = allHosts.getFirst();
+    Statement conflicting = createConflictingStatement(receiver, id).withKind(StatementKind.COMMIT);
+    cluster.runFor(2_000);
+    receiver.restartReplica();
+
+    receiver
+        .getReplica()
+        .submitCertificate(
+            Certificate.of(
+                conflicting,
+                BankSet.of(2, 3, 4, 5, 6),
+                bank -> cluster.signVote(bank, conflicting).signature()));
+    cluster.runFor(100);
+
+    assertThat(receiver.getStatus().state()).isEqualTo(ReplicaState.CONFLICT);
+    assertThat(receiver.getStatus().provenFaulty().size()).isGreaterThanOrEqualTo(3);
   }
 
   @ParameterizedTest
@@ -242,6 +291,24 @@ class ReplicaTest {
         .allMatch(host -> host.getStatus().provenFaulty().equals(BankSet.of(4, 5, 6)))
         .allMatch(host -> host.getStatus().committee().getSize() == 4);
     cluster.settleTransfer(honestHosts, 1, 113);
+  }
+
+  private Vote signConflictingVote(Host faulty, BlockId id) {
+    return cluster.signVote(faulty.bank, createConflictingStatement(faulty, id));
+  }
+
+  /** Returns a PREPARE statement for another block with the rank of {@code id}. */
+  private static Statement createConflictingStatement(Host holder, BlockId id) {
+    Statement real = Statement.forBlock(StatementKind.PREPARE, holder.store.requireHeader(id));
+    return new Statement(
+        real.kind(),
+        real.epoch(),
+        real.instance(),
+        real.rank(),
+        id.hashHistoryLeaf(),
+        real.justifyRank(),
+        real.isLastInView(),
+        real.dataDigest());
   }
 
   /**
