@@ -34,7 +34,7 @@ class PaymentLookupsTest {
           new PaymentLookups(
               new QueryClient(runtime, credentials), Duration.ofDays(1), _ -> {}, () -> true);
 
-      assertThatThrownBy(() -> lookups.findOwnPayments(List.of("key"), Instant.now()))
+      assertThatThrownBy(() -> lookups.findOrders(List.of("key"), _ -> Instant.now()))
           .isInstanceOf(UnavailableException.class)
           .hasMessageContaining("the request has ended");
     }

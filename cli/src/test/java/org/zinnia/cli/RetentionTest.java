@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
 /** The chain keeps a payment id for an hour and two later entries. */
 @Timeout(600)
 class RetentionTest {
-  private static final String RETENTION = " --retention-time 1h --retention-entries 2";
+  static final String RETENTION = " --retention-time 1h --retention-entries 2";
   private static final String SUBMIT =
       "transfer submit --from 0:0 --to 1:0 --amount 8 --timeout 120" + CALLER;
 
@@ -71,7 +71,7 @@ class RetentionTest {
       decideRetention();
     }
 
-    forgetPayments(Instant.now());
+    forgetPayments(banks, Instant.now());
 
     // The replicas' index still has the forgotten block, so a dated lookup finds the first receipt.
     assertThat(banks.runJson(0, SUBMIT + order).get("height")).isEqualTo(first.get("height"));
@@ -120,7 +120,7 @@ class RetentionTest {
                   paidAt, ReturnTest.UETR, GENESIS, " --gateway 1:1 --key @bank1/gateway.key"));
       writeReturn("FIRST", paidAt);
       banks.runJson(0, "transfer submit" + XML + CALLER);
-      forgetPayments(paidAt);
+      forgetPayments(banks, paidAt);
       // A replica that lags behind the horizon gives the same answer.
       for (GatewayProxy proxy : proxies) {
         proxy.editor =
@@ -150,7 +150,7 @@ class RetentionTest {
     String submit = SUBMIT + " --reference " + REFERENCE + " --created-at %s --idempotency-key ";
     // The client accepts a duplicate without its payment only after the horizon has moved.
     banks.runJson(0, submit.formatted(paidAt) + "first");
-    forgetPayments(paidAt);
+    forgetPayments(banks, paidAt);
     FallenBlockTimeTest.advanceClocks(banks, Instant.now());
     List<GatewayProxy> proxies = new ArrayList<>();
     try {
@@ -188,7 +188,7 @@ class RetentionTest {
     banks.createDraft(RETENTION);
     banks.startChainFromDraft();
     banks.runJson(0, "account create 0:9 --currency EUR" + ADMIN);
-    forgetPayments(now.minus(Duration.ofHours(12)));
+    forgetPayments(banks, now.minus(Duration.ofHours(12)));
     bank.writeMessage(
         PayingBank.createMessageWithOneUetr("FIRST")
             .replaceFirst(
@@ -200,8 +200,37 @@ class RetentionTest {
 
     FallenBlockTimeTest.advanceClocks(banks, Instant.now());
     banks.runJson(0, "transfer submit" + XML + " --created-at " + now + CALLER);
-    banks.runJson(0, "transfer submit" + XML + CALLER);
+    banks.runJson(0, "transfer submit" + XML + " --created-at " + now + CALLER);
+    bank.assertStatuses("ACSC");
+    // In the easternmost time zone, that payment would be of a later message.
+    CommandRun run = CommandRun.execute(directory, "transfer submit" + XML + CALLER);
+    assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
+    assertThat(run.errorOutput()).contains("may be paid", "repeat it with that time");
+    bank.assertStatuses("PDNG NARR");
     bank.assertBalance(750);
+  }
+
+  @Test
+  void findsAnOldPaymentByCommandAndByHttpWithTwoOfFourReplicasDown() throws IOException {
+    Instant createdAt = Instant.now().minus(Duration.ofMinutes(10));
+    banks.setClocks(createdAt);
+    banks.startChain();
+    String order = " --idempotency-key order --created-at " + createdAt;
+    long height = banks.runJson(0, SUBMIT + order).get("height").asLong();
+    TestConsortium.waitUntil(() -> banks.getHost("bank0").getStatus().checkpointHeight() >= height);
+    try (GatewayInstance gateway = new GatewayInstance(directory, "")) {
+      HttpCaller caller = new HttpCaller(gateway.awaitUrl());
+      banks.stopNode("bank2");
+      banks.stopNode("bank3");
+
+      assertThat(banks.runJson(0, "transfer get" + order + CALLER).get("height").asLong())
+          .isEqualTo(height);
+      assertThat(
+              caller
+                  .call("GET", "/v1/payments/order?created_at=" + createdAt, "")
+                  .getField("height"))
+          .isEqualTo(Long.toString(height));
+    }
   }
 
   private void writeReturn(String messageId, Instant createdAt) throws IOException {
@@ -230,10 +259,10 @@ class RetentionTest {
   }
 
   /** Executes entries and advances the clocks, until the earlier blocks are forgotten. */
-  private void forgetPayments(Instant startTime) {
+  static void forgetPayments(TestConsortium banks, Instant startTime) {
     long height = banks.getHost("bank0").getStatus().committedTip().height();
     Instant time = startTime;
-    for (int index = 0; findLowestForgottenHeight() < height; index++) {
+    for (int index = 0; findLowestForgottenHeight(banks) < height; index++) {
       assertThat(index).as("moves of the clocks").isLessThan(10);
       banks.runJson(
           0, "account create 0:%d --count 3 --currency EUR%s".formatted(10 + 3 * index, ADMIN));
@@ -242,7 +271,7 @@ class RetentionTest {
     }
   }
 
-  private long findLowestForgottenHeight() {
+  private static long findLowestForgottenHeight(TestConsortium banks) {
     return banks
         .streamSigningNodes(0)
         .mapToLong(status -> status.payments().forgottenHeight())

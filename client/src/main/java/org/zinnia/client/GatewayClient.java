@@ -219,7 +219,7 @@ public final class GatewayClient implements AutoCloseable {
    * of the entry that executed first. Only a <b>final</b> CANCELLED or rejection permits another
    * payment. It throws like {@link #submit(String, Operation, Instant)}.
    *
-   * <p>If the key is open in this client, this returns that submission. It fails with {@link
+   * <p>If the order is open in this client, this returns that submission. It fails with {@link
    * PaymentConflictException} if another operation has executed first, which can be a payment.
    *
    * @param createdAt when the order was created, not the cancel
@@ -270,7 +270,8 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Like {@link #findPayment(String)}, for an order that the ledger may have forgotten. Replicas
-   * then also search what remains of their older index.
+   * then also search what remains of their older index. It returns no entry of another order; see
+   * {@link QueryClient#findPayment(String, Instant)}.
    */
   public CompletableFuture<PaymentLookup> findPayment(String idempotencyKey, Instant createdAt) {
     return tracker

@@ -11,10 +11,16 @@ import org.zinnia.protocol.receipt.Receipt;
  * @param receipts verified, and saved or final. A key has at most one. Each bank can pay a
  *     reference once; the caller's own payment comes first, and then the newest.
  * @param height the height up to which the answering replicas have searched; unverified
+ * @param isTooOld whether the key's entry is withheld, because it can be that of a later order than
+ *     the one with the stated creation time. <b>That order may be paid.</b>
  */
-public record PaymentLookup(List<Receipt> receipts, long height) {
+public record PaymentLookup(List<Receipt> receipts, long height, boolean isTooOld) {
   public PaymentLookup {
     receipts = List.copyOf(receipts);
+  }
+
+  public PaymentLookup(List<Receipt> receipts, long height) {
+    this(receipts, height, false);
   }
 
   /** Returns the first of {@link #receipts}, or null if none was found. */

@@ -1,8 +1,12 @@
 package org.zinnia.client;
 
+import com.google.common.collect.Streams;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -152,8 +156,8 @@ public final class QueryClient {
   /**
    * Like {@link #findPayment(String)}, for an order that the ledger may have forgotten. Replicas
    * then also search what remains of their older index. A forgotten entry from over five minutes
-   * before {@code createdAt} is of another order, and is not returned. Nor is a cancel or a
-   * rejection from a block in which this order had expired.
+   * before {@code createdAt} is of another order, and is not returned. Nor is one from after the
+   * ledger can have forgotten this order; see {@link PaymentLookup#isTooOld}.
    */
   public PaymentLookup findPayment(String idempotencyKey, Instant createdAt) {
     return findPayment(EntryId.fromKey(idempotencyKey), createdAt);
@@ -179,6 +183,17 @@ public final class QueryClient {
       List<String> idempotencyKeys, @Nullable Instant createdAt) {
     List<EntryId> ids = idempotencyKeys.stream().map(EntryId::fromKey).toList();
     return awaitLookup(finder -> finder.findPayments(ids, createdAt));
+  }
+
+  /** Like {@link #findPayments(List, Instant)}, for orders with different creation times. */
+  public List<PaymentLookup> findOrders(
+      List<String> idempotencyKeys, Function<String, Instant> creationTimes) {
+    List<EntryId> ids = idempotencyKeys.stream().map(EntryId::fromKey).toList();
+    Map<EntryId, Instant> times = new HashMap<>();
+    Streams.forEachPair(ids.stream(), idempotencyKeys.stream().map(creationTimes), times::put);
+    return awaitLookup(
+        finder ->
+            finder.findOrders(ids, id -> Objects.requireNonNull(times.get(id)).toEpochMilli()));
   }
 
   /** Finds the applied transfer to the caller's bank under each id of {@code payingBank}. */
@@ -214,6 +229,14 @@ public final class QueryClient {
    */
   public @Nullable TransferReading getTransfer(int gatewayId, EntryId id) {
     return entries.getTransfer(gatewayId, id);
+  }
+
+  /**
+   * Returns a replica's unverified claims about the entry of {@code receipt}, or null if none
+   * answers with that use of its id.
+   */
+  public Wire.@Nullable GetTransferResponse findClaims(Receipt receipt) {
+    return entries.findClaims(receipt);
   }
 
   /** Like the other overload, for an admin entry or an entry of format versions 1 to 3. */

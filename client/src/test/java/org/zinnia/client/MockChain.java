@@ -256,6 +256,13 @@ final class MockChain {
         : null;
   }
 
+  /** Returns null unless the block is final, and the horizon has moved. */
+  synchronized BlockProof findFinalProof(long height) {
+    return height >= 1 && height <= checkpointHeight && horizon.height() > 0
+        ? createProof((int) height)
+        : null;
+  }
+
   /** Returns the receipt for {@link #createContent(long, Operation)}, or null. */
   synchronized Receipt findReceipt(long number) {
     return findReceipt(EntryKey.of(GATEWAY_ID, new EntryId(1, number)));

@@ -9,6 +9,9 @@ import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
@@ -104,6 +107,7 @@ class ReusedKeyTest {
     cluster.chain.moveHorizon(Instant.EPOCH);
     cluster.chain.moveHorizon(Instant.EPOCH);
     cluster.chain.executeEntry(createContent("payroll", new Operation.Cancel()));
+    cluster.chain.certifyCheckpoint();
     var queries = new QueryClient(cluster.runtime, MockChain.createCredentials());
 
     assertThat(queries.findPayment("payroll", Instant.EPOCH).receipt()).isNull();
@@ -134,12 +138,14 @@ class ReusedKeyTest {
     }
   }
 
-  @Test
-  void takesNoLaterCancelFromAReplicaThatWithholdsTheHorizon() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void takesNoLaterResultFromAReplicaThatWithholdsTheHorizon(boolean isLaterOrderPaid) {
     Receipt payment = cluster.chain.executeEntry(createContent("payroll", createTransfer(5)));
     cluster.chain.moveHorizon(Instant.EPOCH);
     cluster.chain.moveHorizon(Instant.EPOCH);
-    cluster.chain.executeEntry(createContent("payroll", new Operation.Cancel()));
+    cluster.chain.executeEntry(
+        createContent("payroll", isLaterOrderPaid ? createTransfer(5) : new Operation.Cancel()));
     cluster.replicas.getFirst().forgedHorizonProof = payment.blockProof();
 
     try (var process = new SimulatedProcess(cluster)) {
@@ -148,6 +154,50 @@ class ReusedKeyTest {
                   process.openClient().submit("payroll", createTransfer(5), Instant.EPOCH),
                   OrderTooOldException.class))
           .hasMessageContaining("a later order");
+    }
+  }
+
+  /** The ledger executes an order until the move after the one that expires it. */
+  @ParameterizedTest
+  @CsvSource({"5, 0", "5, 1", "5, 37", "5000, 2"})
+  void givesAnOrderThatExecutesAsItExpiresItsReceipt(long amount, int blockCountAfterMove) {
+    MockChain chain = cluster.chain;
+    Instant createdAt = Instant.ofEpochSecond(1);
+    chain.executeEntry(createContent("filler", createTransfer(1)));
+    chain.moveHorizon(Instant.EPOCH);
+    cluster.replicas.getFirst().forgedHorizonProof = chain.findHorizonProof();
+    chain.moveHorizon(createdAt);
+    for (int index = 0; index < blockCountAfterMove; index++) {
+      chain.executeEntry(createContent(index, createTransfer(1)));
+    }
+
+    try (var process = new SimulatedProcess(cluster)) {
+      GatewayClient client = process.openClient();
+      Receipt receipt =
+          process.awaitFinal(client.submit("payroll", createTransfer(amount), createdAt)).receipt();
+      chain.moveHorizon(createdAt);
+
+      assertThat(receipt.blockProof().header().getHorizon().isExpired(1_000)).isTrue();
+      assertThat(process.awaitFuture(client.findPayment("payroll", createdAt)).receipt().content())
+          .isEqualTo(receipt.content());
+    }
+  }
+
+  @Test
+  void givesAnExpiredOrderNoResultOfALaterOneThatIsOpenInItsClient() {
+    forgetPaymentAtHonestReplicas();
+    cluster.replicas.getFirst().chain = cluster.chain;
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 6; minute++) {
+        process.runFor(60_000);
+      }
+      GatewayClient client = process.openClient();
+      Submission later = client.submit("payroll", createTransfer(5), process.getNow());
+      process.awaitSaved(later);
+
+      process.awaitFailure(
+          client.submit("payroll", createTransfer(5), Instant.EPOCH), OrderTooOldException.class);
+      assertThat(process.awaitFinal(later).receipt().outcome()).isEqualTo(Outcome.APPLIED);
     }
   }
 

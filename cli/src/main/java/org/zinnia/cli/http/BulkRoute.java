@@ -207,7 +207,8 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     PaymentRun run;
     try {
       run =
-          PaymentRun.lookUpPayments(content.payments, content.createdAt, log.gatewayId(), lookups);
+          PaymentRun.lookUpPayments(
+              content.payments, content.createdAt, content.creationTimes, log.gatewayId(), lookups);
     } catch (KeyConflictException conflict) {
       String detail = String.valueOf(conflict.getMessage());
       throw conflict.getReceipt().blockProof().isFinal()

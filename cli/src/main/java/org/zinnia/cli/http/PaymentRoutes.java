@@ -15,6 +15,7 @@ import org.zinnia.cli.base.Inputs;
 import org.zinnia.cli.option.WaitOptions;
 import org.zinnia.cli.payment.DuplicatePayments;
 import org.zinnia.cli.payment.JsonPaymentReader;
+import org.zinnia.cli.payment.OrderLookups;
 import org.zinnia.cli.payment.Payment;
 import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.client.PaymentConflictException;
@@ -74,7 +75,9 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
     return CompletableFuture.supplyAsync(
             () ->
                 LogAccess.readReplicas(
-                    () -> log.paymentQueries().findPayment(EntryId.fromKey(key), createdAt)),
+                    () ->
+                        OrderLookups.findOrder(
+                            log.paymentQueries(), EntryId.fromKey(key), createdAt)),
             readExecutor)
         .thenCompose(lookup -> followLookup(request, reply, lookup))
         .exceptionally(failure -> reportUnavailability(reply, failure));
@@ -124,7 +127,8 @@ record PaymentRoutes(LogAccess log, Executor readExecutor) {
       Request request, Reply reply, PaymentLookup lookup) {
     Receipt receipt = lookup.receipt();
     if (receipt == null) {
-      return CompletableFuture.completedFuture(reportUnknown(reply, UnknownReason.NOT_FOUND, ""));
+      UnknownReason reason = lookup.isTooOld() ? UnknownReason.TOO_OLD : UnknownReason.NOT_FOUND;
+      return CompletableFuture.completedFuture(reportUnknown(reply, reason, ""));
     }
     if (reply.waitOptions.isSettled(lookup.getResult())) {
       return reportLookupResult(reply, lookup.getResult(), null);

@@ -27,13 +27,12 @@ record OldResults(PaymentLookups lookups, int gatewayId) {
   private Map<String, Receipt> findRefusals(List<Payment> payments) throws InterruptedException {
     Iterator<PaymentLookup> markers =
         lookups
-            .findOwnPayments(
+            .findRetainedEntries(
                 payments.stream()
                     .map(
                         payment ->
                             ImportMarkers.createFailedUetrKey(payment.transfer().reference()))
-                    .toList(),
-                null)
+                    .toList())
             .iterator();
     Map<String, Receipt> refusals = new HashMap<>();
     for (Payment payment : payments) {

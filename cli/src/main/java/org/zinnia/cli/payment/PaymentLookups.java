@@ -21,7 +21,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.ThrottledProgress;
 import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.QueryClient;
@@ -48,15 +47,20 @@ public record PaymentLookups(
     this(queries, timeout, progress, () -> false);
   }
 
-  /** With {@code createdAt}, replicas also search for keys that the ledger has forgotten. */
-  public List<PaymentLookup> findOwnPayments(List<String> keys, @Nullable Instant createdAt)
-      throws InterruptedException {
-    return lookUpChunks(
-        keys, /* requiresFinal= */ false, chunk -> queries.findPayments(chunk, createdAt));
+  /** Returns the entry that the ledger retains under each of {@code keys}. */
+  List<PaymentLookup> findRetainedEntries(List<String> keys) throws InterruptedException {
+    return lookUpChunks(keys, /* requiresFinal= */ false, queries::findPayments);
   }
 
-  /** Like {@link #findOwnPayments}, but waits until each result is final. */
-  List<PaymentLookup> findFinalOwnPayments(List<String> keys, @Nullable Instant createdAt)
+  /** Returns the entry of each order, also if the ledger has forgotten it. */
+  public List<PaymentLookup> findOrders(List<String> keys, Function<String, Instant> creationTimes)
+      throws InterruptedException {
+    return lookUpChunks(
+        keys, /* requiresFinal= */ false, chunk -> queries.findOrders(chunk, creationTimes));
+  }
+
+  /** Like {@link #findOrders}, but waits until each result is final. */
+  List<PaymentLookup> findFinalOrders(List<String> keys, Instant createdAt)
       throws InterruptedException {
     return lookUpChunks(
         keys, /* requiresFinal= */ true, chunk -> queries.findPayments(chunk, createdAt));

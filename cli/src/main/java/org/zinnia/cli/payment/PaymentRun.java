@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,6 +67,9 @@ public final class PaymentRun {
     /** Whether the result is {@link PaymentResult.Failure#AMBIGUOUS_IDENTIFIER}. */
     boolean isExcluded;
 
+    /** Whether the key's entry can be that of a later order, so that the row is not sent. */
+    boolean isTooOld;
+
     /** Null until the row is sent. */
     @Nullable Submission submission;
 
@@ -75,6 +79,10 @@ public final class PaymentRun {
       this.isAmbiguous = isAmbiguous;
       earlierResult = new SubmissionResult(earlierReceipt, null, null);
       isClosed = earlierReceipt != null && earlierReceipt.blockProof().isFinal();
+    }
+
+    boolean isKeyUnused() {
+      return earlierReceipt == null && !isTooOld;
     }
   }
 
@@ -87,14 +95,26 @@ public final class PaymentRun {
     this.rows = rows;
   }
 
-  /** Throws {@link KeyConflictException} if the log has one of the keys with other values. */
+  /**
+   * Throws {@link KeyConflictException} if the log has one of the keys with other values.
+   *
+   * @param creationTimes by key, for the payments that are newer than {@code createdAt}
+   */
   public static PaymentRun lookUpPayments(
-      List<Payment> payments, @Nullable Instant createdAt, int gatewayId, PaymentLookups lookups)
+      List<Payment> payments,
+      Instant createdAt,
+      Map<String, Instant> creationTimes,
+      int gatewayId,
+      PaymentLookups lookups)
       throws InterruptedException {
-    Map<String, Receipt> receipts = findReceipts(payments, createdAt, gatewayId, lookups);
+    List<String> keys = new ArrayList<>(Lists.transform(payments, Payment::idempotencyKey));
+    keys.add(ImportMarkers.FINISHED_KEY);
+    List<PaymentLookup> results =
+        lookups.findOrders(keys, key -> creationTimes.getOrDefault(key, createdAt));
+    Map<String, Receipt> receipts = collectReceipts(payments, results, gatewayId, lookups);
     Iterator<PaymentLookup> formerResults =
         lookups
-            .findFinalOwnPayments(
+            .findFinalOrders(
                 payments.stream().map(Payment::getFormerKey).filter(Objects::nonNull).toList(),
                 createdAt)
             .iterator();
@@ -104,6 +124,11 @@ public final class PaymentRun {
       Receipt receipt = receipts.get(payment.idempotencyKey());
       Receipt formerReceipt =
           payment.getFormerKey() == null ? null : formerResults.next().receipt();
+      if (results.get(rows.size()).isTooOld()) {
+        rows.add(new Row(payment, null, false));
+        rows.getLast().isTooOld = true;
+        continue;
+      }
       if (formerReceipt != null && !isOfFormerRelease(formerReceipt, isUpgradedChain)) {
         formerReceipt = null;
       }
@@ -127,16 +152,20 @@ public final class PaymentRun {
     return new PaymentRun(rows);
   }
 
-  /** Returns the results of {@code payments} by idempotency key. */
-  private static Map<String, Receipt> findReceipts(
-      List<Payment> payments, @Nullable Instant createdAt, int gatewayId, PaymentLookups lookups)
+  /**
+   * Returns the results of {@code payments} by idempotency key.
+   *
+   * @param results one for each payment, and then that of {@link ImportMarkers#FINISHED_KEY}
+   */
+  private static Map<String, Receipt> collectReceipts(
+      List<Payment> payments, List<PaymentLookup> results, int gatewayId, PaymentLookups lookups)
       throws InterruptedException {
-    List<String> keys = new ArrayList<>(Lists.transform(payments, Payment::idempotencyKey));
-    keys.add(ImportMarkers.FINISHED_KEY);
-    Iterator<PaymentLookup> results = lookups.findOwnPayments(keys, createdAt).iterator();
     Map<String, Receipt> receipts = new HashMap<>();
-    keys.forEach(key -> results.next().receipts().forEach(receipt -> receipts.put(key, receipt)));
-    if (receipts.containsKey(ImportMarkers.FINISHED_KEY)) {
+    Streams.forEachPair(
+        payments.stream().map(Payment::idempotencyKey),
+        results.stream(),
+        (key, result) -> result.receipts().forEach(receipt -> receipts.put(key, receipt)));
+    if (results.getLast().receipt() != null) {
       List<Payment> unknown =
           payments.stream()
               .filter(payment -> !receipts.containsKey(payment.idempotencyKey()))
@@ -191,10 +220,7 @@ public final class PaymentRun {
    * this one unless it has other values or precedes the message.
    */
   private static boolean isAmbiguousReturn(
-      Payment payment,
-      @Nullable Instant createdAt,
-      @Nullable Receipt receipt,
-      Receipt formerReceipt) {
+      Payment payment, Instant createdAt, @Nullable Receipt receipt, Receipt formerReceipt) {
     if (formerReceipt.outcome() != Outcome.APPLIED
         || payment.conflictsWith(formerReceipt.content())) {
       return false;
@@ -203,8 +229,7 @@ public final class PaymentRun {
       return true;
     }
     return (receipt == null || receipt.outcome() != Outcome.APPLIED)
-        && (createdAt == null
-            || LostKeyFinder.canBePaymentOfOrder(formerReceipt, createdAt.toEpochMilli()));
+        && LostKeyFinder.canBePaymentOfOrder(formerReceipt, createdAt.toEpochMilli());
   }
 
   /** Returns one message for each result with {@link PaymentResult.Failure#AMBIGUOUS_RETURN}. */
@@ -261,7 +286,7 @@ public final class PaymentRun {
    * Throws {@link UnavailableException} if that is only a part of the message.
    */
   public void checkSettlementDate(MessageTime time) {
-    long knownCount = rows.stream().filter(row -> row.earlierReceipt != null).count();
+    long knownCount = rows.stream().filter(row -> !row.isKeyUnused()).count();
     if (knownCount == 0) {
       time.checkLocalSettlementDate();
     } else if (knownCount < rows.size() && !time.hasSettlementDateBegun()) {
@@ -277,7 +302,7 @@ public final class PaymentRun {
    * @param optionName the way to state that time
    */
   public void checkMessageTime(MessageTime time, QueryClient queries, String optionName) {
-    if (time.isExact() || rows.stream().allMatch(row -> row.earlierReceipt != null)) {
+    if (time.isExact() || rows.stream().noneMatch(Row::isKeyUnused)) {
       return;
     }
     Horizon horizon = LedgerHorizon.fetchHorizon(queries);
@@ -294,7 +319,7 @@ public final class PaymentRun {
   /** Throws if an unused key can be the wrongly decoded form of a used one. */
   public void checkIdentifiers() {
     rows.stream()
-        .filter(row -> row.earlierReceipt == null)
+        .filter(Row::isKeyUnused)
         .forEach(row -> EncodingDependentId.checkUnusedKey(row.payment));
   }
 
@@ -306,7 +331,7 @@ public final class PaymentRun {
     List<String> messages = new ArrayList<>();
     for (Row row : rows) {
       EncodingDependentId identifier = row.payment.encodingDependentId();
-      if (row.earlierReceipt == null && identifier != null) {
+      if (row.isKeyUnused() && identifier != null) {
         row.isExcluded = true;
         messages.add(
             "Transfer \"%s\" is not cancelled, and is PDNG in every run. %s"
@@ -320,11 +345,7 @@ public final class PaymentRun {
   /** Throws unless the log justifies each return whose key it lacks. */
   public void checkReturns(ReturnCheck check) throws InterruptedException {
     originalTimes =
-        check.checkReturns(
-            rows.stream()
-                .filter(row -> row.earlierReceipt == null)
-                .map(row -> row.payment)
-                .toList());
+        check.checkReturns(rows.stream().filter(Row::isKeyUnused).map(row -> row.payment).toList());
   }
 
   /** Call {@link #checkReturns} first, because a return is as old as its original. */
@@ -353,7 +374,8 @@ public final class PaymentRun {
       Consumer<String> progress,
       BooleanSupplier isAbandoned)
       throws InterruptedException {
-    List<Row> openRows = rows.stream().filter(row -> !row.isClosed && !row.isExcluded).toList();
+    List<Row> openRows =
+        rows.stream().filter(row -> !row.isClosed && !row.isExcluded && !row.isTooOld).toList();
     Iterator<Submission> source =
         Iterators.transform(
             openRows.iterator(),
@@ -422,7 +444,9 @@ public final class PaymentRun {
     SubmissionResult result = submission == null ? row.earlierResult : getResult(submission);
     Throwable exception = submission == null ? null : findFailure(submission);
     PaymentResult.Failure failure =
-        exception instanceof OrderTooOldException ? PaymentResult.Failure.TOO_OLD : null;
+        row.isTooOld || exception instanceof OrderTooOldException
+            ? PaymentResult.Failure.TOO_OLD
+            : null;
     if (result.receipt() != null && row.payment.conflictsWith(result.receipt().content())) {
       failure = result.receipt().blockProof().isFinal() ? PaymentResult.Failure.KEY_CONFLICT : null;
       result = SubmissionResult.UNKNOWN;

@@ -87,8 +87,7 @@ abstract class OrderCommand extends ResultCommand {
         "Do not pay it another way. Repeat the command with the same keys, or run 'zinnia transfer cancel'.";
     return switch (failure) {
       case OrderTooOldException expiry ->
-          "Nothing was sent for an order that is too old to decide (%s). Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again."
-              .formatted(expiry.getMessage());
+          "An order is too old to decide (%s). %s".formatted(expiry.getMessage(), TOO_OLD_ADVICE);
       case SubmissionRefusedException refusal ->
           "The outcome is unknown, because %s. %s".formatted(refusal.getMessage(), advice);
       case null, default -> {

@@ -3,6 +3,7 @@ package org.zinnia.cli.transfer;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
@@ -69,7 +70,7 @@ record PaymentFileRun(
       PaymentLookups lookups = new PaymentLookups(queries, waitOptions.getTimeout(), progress);
       run =
           PaymentRun.lookUpPayments(
-              content.payments(), content.createdAt(), caller.getGatewayId(), lookups);
+              content.payments(), content.createdAt(), Map.of(), caller.getGatewayId(), lookups);
       switch (action) {
         case SUBMIT -> run.checkIdentifiers();
         case CANCEL -> run.excludeAmbiguousIdentifiers().forEach(progress);
@@ -139,11 +140,13 @@ record PaymentFileRun(
       List<PaymentResult> unknownResults =
           results.stream().filter(row -> !row.isFinal() && !isAcceptedAsSaved(row)).toList();
       if (!unknownResults.isEmpty()) {
-        if (unknownResults.stream()
-            .anyMatch(
-                row -> row.failure() == null || row.failure() == PaymentResult.Failure.TOO_OLD)) {
+        if (unknownResults.stream().anyMatch(row -> row.failure() == null)) {
           progress.accept(OrderCommand.describeUnknownOutcome(client, submissions));
         }
+        unknownResults.stream()
+            .filter(row -> row.failure() == PaymentResult.Failure.TOO_OLD)
+            .findFirst()
+            .ifPresent(row -> progress.accept(describeTooOld(content, row)));
         return ExitCodes.UNAVAILABLE;
       }
       SubmissionResult.Kind successKind =
@@ -152,6 +155,19 @@ record PaymentFileRun(
           ? ExitCodes.SUCCESS
           : ExitCodes.INVALID;
     }
+  }
+
+  private static String describeTooOld(PaymentFileOptions.Content content, PaymentResult first) {
+    boolean lacksTimeZone =
+        content.message() != null && !content.message().creationTime().isExact();
+    return "Transfer \"%s\", like each with the reason TOO_OLD, is too old to decide and may be paid: the ledger may have forgotten the orders of %s. %s%s"
+        .formatted(
+            first.payment().id(),
+            content.createdAt(),
+            lacksTimeZone
+                ? "If the message was first submitted with --created-at, repeat it with that time. "
+                : "",
+            ResultCommand.TOO_OLD_ADVICE);
   }
 
   private boolean isAcceptedAsSaved(PaymentResult row) {

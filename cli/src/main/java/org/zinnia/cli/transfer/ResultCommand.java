@@ -22,7 +22,6 @@ import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.document.Documents;
 import org.zinnia.protocol.document.ReceiptDocument;
 import org.zinnia.protocol.document.RecordMapper;
-import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -36,6 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
 abstract class ResultCommand extends BaseCommand {
   static final String NOT_FINAL_ADVICE =
       "The outcome is saved but not final, so a recovery could still change it. Do not pay again; repeat the command.";
+
+  static final String TOO_OLD_ADVICE =
+      "Beyond the retention, search for it with 'zinnia transfer find --from' or 'zinnia account statement' before you pay again.";
 
   @Mixin CallerOptions caller;
 
@@ -169,16 +171,20 @@ abstract class ResultCommand extends BaseCommand {
     if (receipt == null || result.disposition() != null || runtime.getHistory().getEpoch() == 0) {
       return;
     }
-    EntryContent content = receipt.content();
+    Wire.GetTransferResponse claims = findClaims(caller.createQueryClient(runtime), receipt);
+    if (claims != null) {
+      putRecoveryClaim(json, claims);
+    }
+  }
+
+  /** Returns null if no replica makes any. They do not change the verified outcome. */
+  final Wire.@Nullable GetTransferResponse findClaims(QueryClient queries, Receipt receipt) {
     try {
-      QueryClient.TransferReading reading =
-          caller.createQueryClient(runtime).getTransfer(content.gatewayId(), content.id());
-      if (reading != null) {
-        putRecoveryClaim(json, reading.response());
-      }
+      return queries.findClaims(receipt);
     } catch (UnavailableException | InvalidDataException exception) {
       printProgress(
           "No replica says whether a recovery changed this outcome: " + exception.getMessage());
+      return null;
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
+import org.zinnia.cli.payment.LedgerHorizon;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
@@ -53,6 +54,15 @@ final class TransferCancelCommand extends OrderCommand {
     Instant createdAt = creationTime.requireTime();
     try (ClientRuntime runtime = caller.createRuntime();
         GatewayClient client = openClient(runtime, keys.getFirst())) {
+      // A forgotten entry of that time can precede a newer order with its key.
+      if (keys.size() > 1
+          && LedgerHorizon.isExpired(
+              caller.withAllReplicas().createQueryClient(runtime), createdAt)) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "nothing was cancelled, because the ledger may have forgotten the orders of --created-at %s; cancel each key alone, with its own creation time"
+                .formatted(createdAt));
+      }
       List<Submission> submissions =
           keys.stream().map(key -> client.cancel(key, createdAt)).toList();
       return idempotencyKeys.size() == 1

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.payment.DuplicatePayments;
+import org.zinnia.cli.payment.OrderLookups;
 import org.zinnia.client.ClientRuntime;
+import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.QueryClient;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.grpc.Wire;
@@ -27,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
     name = "get",
     description = {
       "Show the verified outcome of an idempotency key or an id, through any gateway of the bank. It sends nothing.",
-      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: not found, which proves nothing, or not final."
+      "Exit code 0: applied. 1: rejected or cancelled, and final. 3: not found, which proves nothing, too old to decide, or not final."
     },
     footer =
         "  zinnia transfer get --idempotency-key invoice-17 --genesis genesis.json --gateway 0:1 --key gateway.key")
@@ -101,6 +103,9 @@ final class TransferGetCommand extends ResultCommand {
     }
     result = DuplicatePayments.lookUpPayment(queries, result);
     ObjectNode json = formatResult(key.id(), idempotencyKey, result);
+    if (reading.isTooOld) {
+      json.put("reason", "TOO_OLD");
+    }
     if (reading.response != null) {
       putRecoveryClaim(json, reading.response);
       json.put("stale", reading.response.getView().getStale());
@@ -116,7 +121,11 @@ final class TransferGetCommand extends ResultCommand {
               && exitCode == ExitCodes.SUCCESS;
       return isPaid ? ExitCodes.SUCCESS : ExitCodes.UNAVAILABLE;
     }
-    if (exitCode == ExitCodes.UNAVAILABLE) {
+    if (reading.isTooOld) {
+      printProgress(
+          "The order is too old to decide, and may be paid: the ledger may have forgotten it. "
+              + TOO_OLD_ADVICE);
+    } else if (exitCode == ExitCodes.UNAVAILABLE) {
       printProgress(
           receipt == null
               ? "The log has no such entry yet, or has forgotten it (see --created-at). It may still execute; only a final 'zinnia transfer cancel' makes it safe to pay another way."
@@ -126,31 +135,28 @@ final class TransferGetCommand extends ResultCommand {
   }
 
   /** {@code response} has one replica's claims about the entry. */
-  private record Reading(SubmissionResult result, Wire.@Nullable GetTransferResponse response) {}
+  private record Reading(
+      SubmissionResult result, boolean isTooOld, Wire.@Nullable GetTransferResponse response) {}
 
   private Reading readEntry(QueryClient queries, EntryKey key, @Nullable Instant createdAt) {
-    if (!key.id().isSequence() && key.getBank() != Ids.getGatewayBank(caller.getGatewayId())) {
+    if (key.id().isSequence()) {
+      QueryClient.TransferReading reading = queries.getTransfer(key.owner(), key.id());
+      return reading == null
+          ? new Reading(SubmissionResult.UNKNOWN, false, null)
+          : new Reading(
+              new SubmissionResult(reading.receipt(), null, null), false, reading.response());
+    }
+    if (key.getBank() != Ids.getGatewayBank(caller.getGatewayId())) {
       return new Reading(
           queries.findReceivedPayments(key.getBank(), List.of(key.id())).getFirst().getResult(),
+          false,
           null);
     }
-    QueryClient.TransferReading reading =
-        queries.getTransfer(key.id().isSequence() ? key.owner() : caller.getGatewayId(), key.id());
-    Receipt receipt = reading == null ? null : reading.receipt();
-    if (!key.id().isSequence()
-        && (receipt == null
-            || receipt.content().operation() instanceof Operation.Import
-            || (createdAt != null
-                && receipt
-                    .blockProof()
-                    .header()
-                    .getHorizon()
-                    .isExpired(createdAt.toEpochMilli())))) {
-      // This also follows an import. For an order with a creation time, it searches the archive
-      // and ignores a later use of the key.
-      return new Reading(queries.findPayment(key.id(), createdAt).getResult(), null);
-    }
+    PaymentLookup lookup = OrderLookups.findOrder(queries, key.id(), createdAt);
+    Receipt receipt = lookup.receipt();
     return new Reading(
-        new SubmissionResult(receipt, null, null), reading == null ? null : reading.response());
+        lookup.getResult(),
+        lookup.isTooOld(),
+        receipt == null ? null : findClaims(queries, receipt));
   }
 }

@@ -54,6 +54,14 @@ public final class EntryReader {
         : readTransfer(key, height);
   }
 
+  public Wire.@Nullable GetTransferResponse findClaims(Receipt receipt) {
+    long height = receipt.blockProof().header().height();
+    TransferReading reading = readTransfer(receipt.content().getKey(), height);
+    return reading != null && reading.receipt().blockProof().header().height() == height
+        ? reading.response()
+        : null;
+  }
+
   private @Nullable TransferReading readTransfer(EntryKey key, long minimumHeight) {
     Wire.GetTransferRequest request = PaymentFinder.createTransferRequest(runtime, key).build();
     List<TransferReading> readings = new ArrayList<>();

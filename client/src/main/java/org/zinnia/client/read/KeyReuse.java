@@ -2,7 +2,6 @@ package org.zinnia.client.read;
 
 import java.time.Duration;
 import org.zinnia.protocol.chain.BlockHeader;
-import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -11,6 +10,18 @@ import org.zinnia.protocol.receipt.Receipt;
 public final class KeyReuse {
   /** The shortest retention that the consortium's commands sign. */
   private static final long MINIMUM_RETENTION_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  /** The shortest retention, less its margin. */
+  private static final long MINIMUM_EXPIRY_AGE_MILLIS = Duration.ofMinutes(3).toMillis();
+
+  /** Which order an entry belongs to, relative to the one that a caller names. */
+  public enum Use {
+    SAME_ORDER,
+    /** It is the order's result only while the ledger retains it. */
+    POSSIBLY_EARLIER,
+    /** It is the order's result only if {@link OrderFinder} finds so. */
+    POSSIBLY_LATER
+  }
 
   private KeyReuse() {}
 
@@ -22,17 +33,29 @@ public final class KeyReuse {
   }
 
   /**
-   * An order expires before its id is forgotten, so only a block in which it has expired can hold a
-   * later use. An applied entry is still a result: it invites no second payment, its values are
-   * compared, and a message without a time zone states only its earliest time.
+   * Returns what the header of {@code receipt} shows about an order of {@code createdMillis} with
+   * its id. An order expires before its id is forgotten, so only a block in which it has expired
+   * can hold a later use. An import stands for an entry from before the upgrade.
    */
-  public static boolean canBeOfLaterOrder(Receipt receipt, long createdMillis) {
-    return receipt.blockProof().header().getHorizon().isExpired(createdMillis)
-        && receipt.outcome() != Outcome.APPLIED;
+  public static Use classifyReceipt(Receipt receipt, long createdMillis) {
+    if (receipt.blockProof().header().getHorizon().isExpired(createdMillis)
+        && !PaymentFinder.isAppliedImport(receipt)) {
+      return Use.POSSIBLY_LATER;
+    }
+    return canBeForgotten(receipt, createdMillis) ? Use.POSSIBLY_EARLIER : Use.SAME_ORDER;
+  }
+
+  public static boolean canBeExpired(long createdMillis, long nowMillis) {
+    return createdMillis + MINIMUM_EXPIRY_AGE_MILLIS <= nowMillis;
+  }
+
+  /** Returns whether two creation times are so far apart that a key can name two orders. */
+  public static boolean canBeDistinctOrders(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) > MINIMUM_RETENTION_MILLIS;
   }
 
   /** Returns whether the ledger can have forgotten {@code receipt} by {@code timeMillis}. */
-  public static boolean canBeForgotten(Receipt receipt, long timeMillis) {
+  static boolean canBeForgotten(Receipt receipt, long timeMillis) {
     return receipt.blockProof().header().timestampMillis() + MINIMUM_RETENTION_MILLIS < timeMillis;
   }
 }

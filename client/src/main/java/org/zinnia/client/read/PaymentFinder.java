@@ -1,7 +1,6 @@
 package org.zinnia.client.read;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -15,14 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.PaymentLookup;
 import org.zinnia.client.UnavailableException;
@@ -104,50 +102,37 @@ public final class PaymentFinder {
    */
   public CompletableFuture<List<PaymentLookup>> findPayments(
       List<EntryId> ids, @Nullable Instant createdAt) {
+    if (createdAt != null) {
+      return findOrders(ids, id -> createdAt.toEpochMilli());
+    }
     requirePaymentIds(ids);
-    return (createdAt == null
-            ? findInBatches(ids, this::findRetainedIds)
-            : findOrders(ids, createdAt.toEpochMilli()))
+    return findInBatches(ids, this::findRetainedIds)
+        .thenApply(PaymentFinder::createLookups)
         .thenCompose(this::replaceImports);
+  }
+
+  /** Like {@link #findPayments}, with a creation time in milliseconds for each of {@code ids}. */
+  public CompletableFuture<List<PaymentLookup>> findOrders(
+      List<EntryId> ids, ToLongFunction<EntryId> creationTimes) {
+    requirePaymentIds(ids);
+    return findInBatches(ids, batch -> searchOrders(batch, creationTimes))
+        .thenApply(results -> results.stream().map(OrderFinder.Result::createLookup).toList())
+        .thenCompose(this::replaceImports);
+  }
+
+  /**
+   * Finds the entry of each order, also if it is forgotten; at most as many as one request holds.
+   */
+  public List<CompletableFuture<OrderFinder.Result>> searchOrders(
+      List<EntryId> ids, ToLongFunction<EntryId> creationTimes) {
+    return new OrderFinder(this, new HedgedCalls(caller, bankLister), creationTimes)
+        .findOrders(ids);
   }
 
   /** Returns the retained entry that has used {@code id}, which can be an import. */
   CompletableFuture<List<PaymentLookup>> findRetainedEntry(EntryId id) {
     return findInBatches(List.of(id), this::findRetainedIds)
         .thenApply(PaymentFinder::createLookups);
-  }
-
-  /** An entry from long before an order is its result only while the ledger retains the id. */
-  private CompletableFuture<List<ReplicaSearch.Answer>> findOrders(
-      List<EntryId> ids, long createdMillis) {
-    Set<EntryId> earlierIds = ConcurrentHashMap.newKeySet();
-    Predicate<Receipt> isOfOrder =
-        receipt -> {
-          boolean isEarlier = KeyReuse.canBeForgotten(receipt, createdMillis);
-          if (isEarlier) {
-            earlierIds.add(receipt.content().id());
-          }
-          return !isEarlier && !KeyReuse.canBeOfLaterOrder(receipt, createdMillis);
-        };
-    return findInBatches(ids, batch -> findIdsWithForgotten(batch, isOfOrder))
-        .thenCompose(
-            answers -> {
-              List<Integer> indexes =
-                  IntStream.range(0, ids.size())
-                      .filter(
-                          index ->
-                              answers.get(index).receipts().isEmpty()
-                                  && earlierIds.contains(ids.get(index)))
-                      .boxed()
-                      .toList();
-              return findInBatches(Lists.transform(indexes, ids::get), this::findRetainedIds)
-                  .thenApply(
-                      retained -> {
-                        List<ReplicaSearch.Answer> merged = new ArrayList<>(answers);
-                        Streams.forEachPair(indexes.stream(), retained.stream(), merged::set);
-                        return merged;
-                      });
-            });
   }
 
   /** Returns the applied transfer to the bank under each id of {@code payingBank}. */
@@ -202,7 +187,7 @@ public final class PaymentFinder {
    *
    * @param isOfOrder refuses the receipts of other uses of an id, on any thread
    */
-  public List<CompletableFuture<ReplicaSearch.Answer>> findIdsWithForgotten(
+  List<CompletableFuture<ReplicaSearch.Answer>> findIdsWithForgotten(
       List<EntryId> ids, Predicate<Receipt> isOfOrder) {
     return searchIds(
         ids,
@@ -210,7 +195,7 @@ public final class PaymentFinder {
         receipt -> isOwn(receipt) && isOfOrder.test(receipt));
   }
 
-  private List<CompletableFuture<ReplicaSearch.Answer>> findRetainedIds(List<EntryId> ids) {
+  List<CompletableFuture<ReplicaSearch.Answer>> findRetainedIds(List<EntryId> ids) {
     return searchIds(ids, Wire.FindPaymentsRequest.getDefaultInstance(), this::isOwn);
   }
 
@@ -253,8 +238,7 @@ public final class PaymentFinder {
         oldKeys, CONCURRENT_ENTRY_COUNT, null, receipt -> false, this::requestOldEntries);
   }
 
-  private CompletableFuture<List<PaymentLookup>> replaceImports(
-      List<ReplicaSearch.Answer> answers) {
+  private CompletableFuture<List<PaymentLookup>> replaceImports(List<PaymentLookup> answers) {
     List<Receipt> imports =
         answers.stream()
             .flatMap(answer -> answer.receipts().stream().limit(1))
@@ -269,10 +253,10 @@ public final class PaymentFinder {
   }
 
   private static PaymentLookup createLookup(
-      ReplicaSearch.Answer answer, Iterator<ReplicaSearch.Answer> oldEntries) {
+      PaymentLookup answer, Iterator<ReplicaSearch.Answer> oldEntries) {
     List<Receipt> receipts = answer.receipts().stream().limit(1).toList();
     if (receipts.isEmpty() || !isAppliedImport(receipts.getFirst())) {
-      return new PaymentLookup(receipts, answer.height());
+      return new PaymentLookup(receipts, answer.height(), answer.isTooOld());
     }
     List<Receipt> old = oldEntries.next().receipts();
     if (old.isEmpty()) {
@@ -284,14 +268,14 @@ public final class PaymentFinder {
   }
 
   /** Starts each batch on the loop, when the previous one has ended. */
-  private <T> CompletableFuture<List<ReplicaSearch.Answer>> findInBatches(
-      List<T> keys, Function<List<T>, List<CompletableFuture<ReplicaSearch.Answer>>> batchFinder) {
-    List<ReplicaSearch.Answer> answers = new ArrayList<>(keys.size());
+  private <K, T> CompletableFuture<List<T>> findInBatches(
+      List<K> keys, Function<List<K>, List<CompletableFuture<T>>> batchFinder) {
+    List<T> answers = new ArrayList<>(keys.size());
     CompletableFuture<?> previous =
         isPinned || keys.isEmpty()
             ? CompletableFuture.completedFuture(true)
             : epochRefresh.refreshIfDue();
-    for (List<T> batch : Lists.partition(keys, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)) {
+    for (List<K> batch : Lists.partition(keys, Limits.MAXIMUM_REQUEST_ENTRY_COUNT)) {
       previous =
           previous.thenComposeAsync(
               unused -> joinResults(batchFinder.apply(batch)).thenAccept(answers::addAll),

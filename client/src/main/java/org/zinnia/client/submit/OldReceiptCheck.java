@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
 import org.zinnia.client.grpc.SharedProofs;
@@ -16,6 +15,7 @@ import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.committee.Committee;
 import org.zinnia.protocol.committee.Thresholds;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 import org.zinnia.protocol.receipt.ReversalProof;
 
@@ -71,16 +71,19 @@ final class OldReceiptCheck {
   }
 
   /** The receipt's own header then proves the expiry, which its replica can have withheld. */
-  static boolean canBeOfLaterOrder(TrackedSubmission submission, Receipt receipt) {
-    return submission.getOpenReversal() == null
-        && !submission.getId().isSequence()
-        && KeyReuse.canBeOfLaterOrder(receipt, submission.getCreatedMillis());
+  static boolean canBeOfLaterOrder(
+      TrackedSubmission submission, Receipt receipt, EpochHistory history) {
+    ReversalProof reversal = submission.getOpenReversal();
+    boolean isSuccessor =
+        reversal != null
+            && (receipt.blockProof().header().hasFlag(BlockHeader.REPLAY)
+                || ReversalProof.isSameUse(reversal.displacedReceipt(), receipt, history));
+    return !isSuccessor && isUse(submission, receipt, KeyReuse.Use.POSSIBLY_LATER);
   }
 
-  static OrderTooOldException createTooOldException(TrackedSubmission submission) {
-    return new OrderTooOldException(
-        "%s is too old to decide, and may be paid: it was created at %s, and the result of its key can be that of a later order; look for it in an account statement"
-            .formatted(submission, submission.getCreatedAt()));
+  private static boolean isUse(TrackedSubmission submission, Receipt receipt, KeyReuse.Use use) {
+    return !submission.getId().isSequence()
+        && KeyReuse.classifyReceipt(receipt, submission.getCreatedMillis()) == use;
   }
 
   boolean canBeOfOtherUse(TrackedSubmission submission, Receipt receipt) {
@@ -89,8 +92,7 @@ final class OldReceiptCheck {
       return !ReversalProof.isSameUse(
           reversal.displacedReceipt(), receipt, caller.getRuntime().getHistory());
     }
-    return !submission.getId().isSequence()
-        && KeyReuse.canBeForgotten(receipt, submission.getCreatedMillis());
+    return isUse(submission, receipt, KeyReuse.Use.POSSIBLY_EARLIER);
   }
 
   /** Returns false, once, for the replica whose last such receipt was not confirmed. */

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientLoop;
@@ -11,6 +12,7 @@ import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.connection.Caller;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.read.KeyReuse;
+import org.zinnia.client.read.OrderFinder;
 import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.read.ReplicaSearch;
 import org.zinnia.client.submit.TrackedSubmission.State;
@@ -38,7 +40,8 @@ final class ReceiptLookups {
   private final PaymentFinder finder;
   private final SigningHorizon horizon;
   private final Handler handler;
-  private final BatchedLookups<ReplicaSearch.Answer> expiredOrders;
+  private final BatchedLookups<OrderFinder.Result> expiredOrders;
+  private final BatchedLookups<OrderFinder.Result> lateOrders;
   private final BatchedLookups<ReplicaSearch.Answer> imports;
   private final BatchedLookups<ReplicaSearch.Answer> savedDuplicates;
   private final BatchedLookups<ReplicaSearch.Answer> finalDuplicates;
@@ -49,12 +52,8 @@ final class ReceiptLookups {
     this.horizon = horizon;
     this.handler = handler;
     ClientLoop loop = caller.getLoop();
-    expiredOrders =
-        new BatchedLookups<>(
-            loop,
-            submission -> submission.getState() == State.EXPIRED,
-            this::findExpiredOrders,
-            this::acceptExpiredOrder);
+    expiredOrders = createOrderLookups(loop, /* isLate= */ false);
+    lateOrders = createOrderLookups(loop, /* isLate= */ true);
     imports =
         new BatchedLookups<>(
             loop,
@@ -68,6 +67,11 @@ final class ReceiptLookups {
 
   void findExpiredOrder(TrackedSubmission submission) {
     expiredOrders.addSubmission(submission);
+  }
+
+  /** For an order whose replica has answered with a receipt from after the order's expiry. */
+  void findLateOrder(TrackedSubmission submission) {
+    lateOrders.addSubmission(submission);
   }
 
   /** The linked receipt is final if {@code submission} is in the state LINKING. */
@@ -94,24 +98,38 @@ final class ReceiptLookups {
         this::acceptPayingReceipt);
   }
 
-  private List<CompletableFuture<ReplicaSearch.Answer>> findExpiredOrders(
-      List<TrackedSubmission> batch) {
-    Map<EntryId, Long> creationTimes = new HashMap<>();
-    batch.forEach(order -> creationTimes.merge(order.getId(), order.getCreatedMillis(), Math::max));
-    return finder.findIdsWithForgotten(
-        batch.stream().map(TrackedSubmission::getId).toList(),
-        receipt -> {
-          long createdMillis = creationTimes.getOrDefault(receipt.content().id(), Long.MAX_VALUE);
-          return !KeyReuse.canBeForgotten(receipt, createdMillis)
-              && !KeyReuse.canBeOfLaterOrder(receipt, createdMillis);
-        });
+  private BatchedLookups<OrderFinder.Result> createOrderLookups(ClientLoop loop, boolean isLate) {
+    return new BatchedLookups<>(
+        loop,
+        submission -> submission.getState() == State.EXPIRED,
+        this::findExpiredOrders,
+        (submission, result) -> acceptExpiredOrder(submission, result, isLate));
   }
 
-  private boolean acceptExpiredOrder(TrackedSubmission submission, ReplicaSearch.Answer answer) {
-    if (!answer.receipts().isEmpty()) {
-      handler.onReceipt(
+  private List<CompletableFuture<OrderFinder.Result>> findExpiredOrders(
+      List<TrackedSubmission> batch) {
+    Map<EntryId, Long> creationTimes = new HashMap<>();
+    batch.forEach(order -> creationTimes.put(order.getId(), order.getCreatedMillis()));
+    return finder.searchOrders(
+        batch.stream().map(TrackedSubmission::getId).toList(),
+        id -> Objects.requireNonNull(creationTimes.get(id)));
+  }
+
+  /** A late order is not sent again, because its replica can go on withholding the horizon. */
+  private boolean acceptExpiredOrder(
+      TrackedSubmission submission, OrderFinder.Result result, boolean isLate) {
+    ReplicaSearch.Answer answer = result.answer();
+    Receipt receipt = answer.receipts().isEmpty() ? null : answer.receipts().getFirst();
+    if (receipt != null
+        && !(result.isTooOld()
+            && OldReceiptCheck.canBeOfLaterOrder(submission, receipt, runtime.getHistory()))) {
+      handler.onReceipt(submission, Delivery.ofVerifiedReceipt(runtime, receipt, answer.bank()));
+    } else if (receipt != null || isLate) {
+      handler.onFailure(
           submission,
-          Delivery.ofVerifiedReceipt(runtime, answer.receipts().getFirst(), answer.bank()));
+          new OrderTooOldException(
+              "%s is too old to decide, and may be paid: it was created at %s, and the result of its key can be that of a later order; look for it in an account statement"
+                  .formatted(submission, submission.getCreatedAt())));
     } else if (!SigningHorizon.isExpired(submission, horizon.getHorizon())) {
       handler.onUnexpired(submission);
     } else {

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.entry.EntryId;
-import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -54,9 +53,7 @@ final class SubmissionRegistry {
     requireOpen();
     TrackedSubmission first = request.id() == null ? null : firstById.get(request.id());
     TrackedSubmission submission = first;
-    while (submission != null
-        && !(request.operation() instanceof Operation.Cancel)
-        && !submission.getOperation().equals(request.operation())) {
+    while (submission != null && !submission.isRepeatedBy(request)) {
       submission = submission.nextWithId;
     }
     if (submission == null) {

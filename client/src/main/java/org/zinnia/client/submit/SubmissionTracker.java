@@ -452,9 +452,10 @@ public final class SubmissionTracker {
     @Override
     public void onReceipt(TrackedSubmission submission, Delivery delivery) {
       if (submission.getState() == State.SENDING
-          && OldReceiptCheck.canBeOfLaterOrder(submission, delivery.receipt())) {
-        outbox.removeSubmission(submission);
-        failSubmission(submission, OldReceiptCheck.createTooOldException(submission));
+          && OldReceiptCheck.canBeOfLaterOrder(
+              submission, delivery.receipt(), runtime.getHistory())) {
+        submission.enterState(State.EXPIRED);
+        lookups.findLateOrder(submission);
       } else if (submission.getState() != State.SENDING
           || !oldReceipts.canBeOfOtherUse(submission, delivery.receipt())) {
         onRetainedReceipt(submission, delivery);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.client.read.KeyReuse;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
 import org.zinnia.protocol.entry.EntryContent;
@@ -38,7 +39,7 @@ final class TrackedSubmission implements Submission {
     WAITING,
     /** For a receipt from the submit stream. It is in the {@link Outbox}. */
     SENDING,
-    /** For a lookup, because it is too old to be signed. */
+    /** For a lookup, because it is too old to be signed, or its receipt is from after that. */
     EXPIRED,
     /** For the successor of a watched receipt that is displaced. */
     DISPLACED,
@@ -241,6 +242,13 @@ final class TrackedSubmission implements Submission {
 
   long getCreatedMillis() {
     return createdMillis;
+  }
+
+  /** {@code request} has the id of this submission, and can be of another use of that id. */
+  boolean isRepeatedBy(SubmissionRequest request) {
+    return (request.operation() instanceof Operation.Cancel
+            || operation.equals(request.operation()))
+        && !KeyReuse.canBeDistinctOrders(createdMillis, convertTime(request.createdAt()));
   }
 
   /** Applies a repeat, under the registry's lock. The earliest creation time counts. */

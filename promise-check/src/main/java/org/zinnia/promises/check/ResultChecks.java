@@ -95,7 +95,9 @@ final class ResultChecks {
               order,
               result);
       case TOO_OLD -> {
-        tooOldIds.add(order.id());
+        if (exchange.request().action().isFollowedUntilFinal()) {
+          tooOldIds.add(order.id());
+        }
         findings.checkCase(
             Promise.TOO_OLD_ONLY_BEYOND_RETENTION,
             index.mayBeForgotten(order.createdMillis(), exchange.responseMillis()),
