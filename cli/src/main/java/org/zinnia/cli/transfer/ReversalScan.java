@@ -44,7 +44,7 @@ record ReversalScan(
       Predicate<ReversalProof> filter = filterFactory.get();
       ProofVisitor replicaVisitor =
           proof -> {
-            if (filter.test(proof) && tally.addProof(bank, proof)) {
+            if (filter.test(proof) && tally.addProof(bank, proof, runtime.getHistory())) {
               visitor.visitProof(proof);
             }
           };

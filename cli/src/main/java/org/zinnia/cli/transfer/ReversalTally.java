@@ -1,22 +1,29 @@
 package org.zinnia.cli.transfer;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.zinnia.client.EventId;
 import org.zinnia.protocol.entry.Disposition;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
  * Merges several replicas' lists of reverted entries. Nothing proves that an entry has no current
- * receipt, or that a list is complete, so both need {@code requiredCount} replicas.
+ * receipt, that a receipt from beyond the retention is of the same payment, or that a list is
+ * complete. Each needs {@code requiredCount} replicas.
  */
 final class ReversalTally {
   private final int requiredCount;
   private final Set<EventId> decidedEntries = new HashSet<>();
-  private final Map<EventId, BitSet> claimingBanks = new HashMap<>();
+
+  /** For each undecided entry, the current receipt that each bank's replica has claimed. */
+  private final Map<EventId, Map<Integer, Optional<EventId>>> claimsByEntry = new HashMap<>();
+
   private final BitSet completeBanks = new BitSet();
 
   ReversalTally(int requiredCount) {
@@ -24,17 +31,20 @@ final class ReversalTally {
   }
 
   /** Returns true once for each entry, as soon as it is known to be reverted. */
-  boolean addProof(int bank, ReversalProof proof) {
+  boolean addProof(int bank, ReversalProof proof, EpochHistory history) {
     EventId id = EventId.of(proof);
     if (decidedEntries.contains(id)) {
       return false;
     }
-    BitSet banks = claimingBanks.computeIfAbsent(id, _ -> new BitSet());
-    banks.set(bank);
-    if (proof.current() == null && banks.cardinality() < requiredCount) {
+    Map<Integer, Optional<EventId>> claims =
+        claimsByEntry.computeIfAbsent(id, _ -> new HashMap<>());
+    Optional<EventId> claim = Optional.ofNullable(proof.current()).map(EventId::of);
+    claims.put(bank, claim);
+    if (!proof.isDispositionProven(history)
+        && Collections.frequency(claims.values(), claim) < requiredCount) {
       return false;
     }
-    claimingBanks.remove(id);
+    claimsByEntry.remove(id);
     decidedEntries.add(id);
     return proof.getDisposition() == Disposition.REVERTED;
   }
@@ -46,10 +56,10 @@ final class ReversalTally {
   /** Returns whether enough lists are complete, and enough of them lack each unconfirmed entry. */
   boolean isComplete() {
     return completeBanks.cardinality() >= requiredCount
-        && claimingBanks.values().stream()
+        && claimsByEntry.values().stream()
             .allMatch(
-                banks ->
-                    completeBanks.stream().filter(bank -> !banks.get(bank)).count()
+                claims ->
+                    completeBanks.stream().filter(bank -> !claims.containsKey(bank)).count()
                         >= requiredCount);
   }
 }

@@ -285,7 +285,7 @@ public final class FeedVerifier {
       if (current != null && provingBlocks.contains(current.blockProof())) {
         continue;
       }
-      if (current == null || !ReversalConfirmation.isDispositionProven(reversal, history)) {
+      if (current == null || !reversal.isDispositionProven(history)) {
         unproven.add(reversal);
       } else if (!current.content().id().isSequence()) {
         provingBlocks.add(current.blockProof());

@@ -76,13 +76,6 @@ public final class ReversalConfirmation {
     return Math.max(1, Thresholds.getFaultBound(history.getCommittee().getSize())) + 1;
   }
 
-  /** Returns whether the verified {@code reversal} needs no confirmation. */
-  static boolean isDispositionProven(ReversalProof reversal, EpochHistory history) {
-    Receipt current = reversal.current();
-    return current != null
-        && ReversalProof.isSameUse(reversal.displacedReceipt(), current, history);
-  }
-
   /** Returns whether a newer epoch is known, whose seats and receipts need a new instance. */
   boolean isOutdated() {
     return transport.getHistory().getEpoch() != history.getEpoch();
@@ -220,7 +213,7 @@ public final class ReversalConfirmation {
   private void recordClaim(Query query, int bank, @Nullable Receipt claimed) {
     Receipt current = claimed == null || isOfLaterOrder(query.reversal, claimed) ? null : claimed;
     ReversalProof reversal = replaceCurrent(query.reversal, current);
-    if (isDispositionProven(reversal, history)) {
+    if (reversal.isDispositionProven(history)) {
       query.confirmed = reversal;
       return;
     }

@@ -5,10 +5,13 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.client.EventId;
 import org.zinnia.client.QueryClient.ReceiptStatus;
 import org.zinnia.client.connection.RuntimeCore;
 import org.zinnia.client.grpc.GatewayServiceGrpc;
@@ -70,31 +73,49 @@ public final class EvidenceExchange {
             .setKnownEpoch(router.getEpoch())
             .setReceipt(WireCodec.encodeValue(receipt))
             .build();
-    // Sorted by how conclusive they are: the replicas of one branch of a fork hold a block that is
-    // displaced later.
-    return router
-        .createFanOut(
-            GatewayServiceGrpc.getSubmitReceiptMethod(),
-            request,
-            Wire.SubmitReceiptResponse::getView)
-        .collectAnswers(response -> verifyReceiptStatus(receipt, response))
-        .stream()
-        .filter(
-            status -> {
-              Receipt surviving =
-                  status.reversal() != null ? status.reversal().current() : status.inHistory();
-              return surviving == null
-                  || classifyReceipt(surviving) != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
-            })
+    List<ReceiptStatus> statuses =
+        router
+            .createFanOut(
+                GatewayServiceGrpc.getSubmitReceiptMethod(),
+                request,
+                Wire.SubmitReceiptResponse::getView)
+            .collectAnswers(response -> verifyReceiptStatus(receipt, response))
+            .stream()
+            .filter(
+                status -> {
+                  Receipt surviving =
+                      status.reversal() != null ? status.reversal().current() : status.inHistory();
+                  return surviving == null
+                      || classifyReceipt(surviving) != BlockVerdict.CERTIFIED_IN_CLOSED_EPOCH;
+                })
+            .toList();
+    // The replicas of one branch of a fork hold a block that is displaced later.
+    List<ReversalProof> reversals =
+        statuses.stream().map(ReceiptStatus::reversal).filter(Objects::nonNull).toList();
+    if (!reversals.isEmpty()) {
+      return new ReceiptStatus(null, selectReversal(reversals));
+    }
+    return statuses.stream()
         .max(
-            Comparator.comparing((ReceiptStatus status) -> status.reversal() != null)
-                .thenComparing(
-                    status ->
-                        status.reversal() != null
-                            ? status.reversal().current() != null
-                            : classifyReceipt(Objects.requireNonNull(status.inHistory()))
-                                == BlockVerdict.FINAL))
+            Comparator.comparing(
+                status ->
+                    classifyReceipt(Objects.requireNonNull(status.inHistory()))
+                        == BlockVerdict.FINAL))
         .orElse(null);
+  }
+
+  /** Returns one that proves its disposition, or else the claim that most replicas make. */
+  private ReversalProof selectReversal(List<ReversalProof> reversals) {
+    EpochHistory history = runtime.getHistory();
+    List<Optional<EventId>> claims = reversals.stream().map(EvidenceExchange::getClaim).toList();
+    return Collections.max(
+        reversals,
+        Comparator.comparing((ReversalProof reversal) -> reversal.isDispositionProven(history))
+            .thenComparing(reversal -> Collections.frequency(claims, getClaim(reversal))));
+  }
+
+  private static Optional<EventId> getClaim(ReversalProof reversal) {
+    return Optional.ofNullable(reversal.current()).map(EventId::of);
   }
 
   public int submitGovernance(Wire.SubmitGovernanceRequest.Builder request) {

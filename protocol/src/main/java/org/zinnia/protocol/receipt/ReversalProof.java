@@ -82,6 +82,14 @@ public record ReversalProof(
   }
 
   /**
+   * Returns whether the verified current receipt proves {@link #getDisposition}. Otherwise that
+   * receipt, or its absence, is the claim of the proof's supplier.
+   */
+  public boolean isDispositionProven(EpochHistory history) {
+    return current != null && isSameUse(displacedReceipt, current, history);
+  }
+
+  /**
    * Returns whether the headers show that {@code surviving} is what became of {@code displaced},
    * which has the same key and a closed epoch. A payment id is unique only within the retention, so
    * the surviving history can also have an earlier and a later payment under it.
