@@ -1,5 +1,7 @@
 # A confirmed feed reported paid transfers as reverted
 
+Three fixes each closed one path. [The fourth](#the-fourth-fix-confirms-the-claim) changed the mechanism, and removed the deferrals of the first two.
+
 **Found by** an independent test of the clients, with four real replicas and the HTTP gateway.
 
 **How it showed.** While the bank's own replica was down, another one removed the `current` receipts from the feed's reversals. All 43 kept or replayed payments were reported as `REVERTED`. The own replica then confirmed the feed, and nothing was corrected. The books stayed right.
@@ -44,17 +46,28 @@ The same block can also come under the certificate of another tip, and nothing s
 
 **Cost.** One more map update for each batch with reversals.
 
-**Limit.** A cursor keeps 128 segments that no decision lists. A replica that can prove more displaced tips can still evict one, and repeat its reversals. No test shows this.
+**Limit.** A cursor keeps 128 segments that no decision lists. A replica that can prove more displaced tips can still evict one, and repeat its reversals. [It did](feed-repeats-reversal-of-evicted-segment.md).
 
-## Two cases that stay open
+## The fourth fix confirms the claim
 
-In both, a saved feed reports a paid transfer as `REVERTED` and never corrects that. The books stay right, because the surviving transfer is an event of its own. Each has a test with `@ExpectedFailure` in `EventFeedTest`, which passes if the replica includes `current`.
+**Found by** independent tests of the earlier fixes (the first two cases), and by reading the feed (the last two). In each, a feed reported a paid transfer as `REVERTED`. The books stayed right.
 
-- **A repeat on a displaced branch** (`correctsARepeatedReversalOnADisplacedBranch`). The own replica delivers a reversal, and fails before the feed has left the branch. Another one repeats it under another tip, without `current`. The batch has `mayRepeat`, but the second pass starts after the original. Holding such reversals back would also hold back an honest replica's true withdrawals, for as long as the own replica is down.
-- **A lost branch** (`correctsAReversalOfALostBranchWithoutItsCurrentReceipt`), found by an independent test of the first fix. `EventWithdrawal` takes the first valid answer to `SubmitReceipt`, which can lack `current`. No replica can list that branch, so the audit finds no difference. Asking every replica would not help while only the faulty one answers.
+- The own replica delivers a reversal, and fails before the feed has left the branch. Another one repeats it under another tip, without `current`.
+- No replica has the branch, and `EventWithdrawal` takes the first valid answer to `SubmitReceipt`.
+- The bank has no seat. Its feed trusted whichever replica it read, so none of the three fixes applied.
+- The replica supplies a `current` receipt of an earlier or later use of the key.
 
-## What would end the family
+**Cause.** One field carries two statements. "This event is displaced" has a proof. "Its payment has no other result" has none, yet the feed delivered both on one replica's word and tried to correct the second later.
 
-One field carries two statements. "This event is displaced" has a proof, and the books need it at once. "Its payment has no other result" has no proof, yet a missing `current` means `REVERTED`. Each fix above closed one more path on which an untrusted replica can make the second statement.
+**Fix.** No feed delivers an unproven disposition before it is confirmed. [The design](../reversal-confirmation.md) has the options and the cost.
 
-The feed should never report `REVERTED` on one untrusted replica's word. It should withdraw the event at once with an undetermined disposition, and keep it as unresolved. It reports the disposition once it has a current receipt, or its own replica or `f + 1` others deny one, as a lookup does for "not found". Repeats, segments and lost branches then cannot change a disposition. This needs a new disposition in the API and the HTTP gateway, and unresolved events that survive a restart, so it was not tried as a bug fix.
+**On real processes.** Three of seven replicas forked, and displaced 200 credits each of a bank with a seat and of an excluded bank. Half were replayed. The own replica was down, and a proxy with another replica's key removed every `current`.
+
+| | Before | After |
+|---|---|---|
+| False `REVERTED`, with a seat | 100, until the own replica returned | 0 |
+| False `REVERTED`, excluded | 100, never corrected | 0 |
+| While only the faulty replica answered | The feeds advanced. | They waited. |
+| With one honest replica too | | Both had every reversal after 2.8 s. |
+
+**Tests.** `FeedDispositionTest`, and in `EventFeedTest`: `reportsNoFalseRepeatOfAReversalOnADisplacedBranch` and `reportsNoFalseReversalOfALostBranch`.

@@ -60,7 +60,8 @@ public final class EventFeed implements AutoCloseable {
    * @param mayRepeat whether the feed went back for omitted events, or below a final height after a
    *     recovery, and so may repeat events, or the reversals can be of a lost branch that the
    *     caller has withdrawn already, or of blocks that a missed branch has in common with another,
-   *     or the events are of format versions 1 to 3
+   *     or the cursor lacks the room for all displaced branches, or the events are of format
+   *     versions 1 to 3
    * @param failoverReason why the feed left its first replica, or null while it is there
    * @param isFromOwnReceipts whether the feed has built {@code reversals} from the events that it
    *     delivered, because no replica could list them. They can then name too few culprits.

@@ -111,7 +111,7 @@ public final class EvidenceExchange {
     return Collections.max(
         reversals,
         Comparator.comparing((ReversalProof reversal) -> reversal.isDispositionProven(history))
-            .thenComparing(reversal -> Collections.frequency(claims, getClaim(reversal))));
+            .thenComparingInt(reversal -> Collections.frequency(claims, getClaim(reversal))));
   }
 
   private static Optional<EventId> getClaim(ReversalProof reversal) {
