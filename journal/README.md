@@ -111,6 +111,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Gateway shares](gateway-shares.md) | A full pool evicts from its largest party. | Holds |
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
 | [Feed confirmation](feed-confirmation.md) | The audit is separate from the choice of replica, and its progress is in the cursor. | Holds |
+| [Confirming a reversal's disposition](reversal-confirmation.md) | An absent receipt needs the own replica or `f + 1` others before a feed delivers it. | Holds |
 | [Feeds at 300,000 a second](feed-throughput.md) | Serve the executed block under a multiproof, and move only to a replica that is ahead. | Holds |
 | [HTTP gateway](http-gateway.md) | Only a settled result is 200. One Netty server bounds memory by connections and a budget. | Holds |
 | [Files and relays at high rates](client-throughput.md) | Concurrent lookups, and one batch of statements for each transaction. | Holds |
