@@ -373,7 +373,7 @@ public final class Replica {
     EpochChange change = epochs.getChange();
     Certificate checkpoint = parts.checkpointer.getHighestCertificate();
     if (checkpoint != null) {
-      parts.snapshotFetcher.considerCheckpoint(checkpoint, parts.committer.getStoredTip());
+      parts.snapshotFetcher.considerCheckpoint(checkpoint, parts.committer.pollStoredTip());
       if (checkpoint.getRank().height() <= parts.executor.getCommittedId().height()) {
         parts.detector.examineCertificate(checkpoint);
       }

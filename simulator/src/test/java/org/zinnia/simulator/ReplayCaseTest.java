@@ -31,6 +31,7 @@ import org.zinnia.simulator.world.MessageFilter.Verdict;
  */
 class ReplayCaseTest {
   private static final long REJECTED_NUMBER = 1_000;
+  private static final int SNAPSHOT_SYNC_DISTANCE = 100;
 
   private Simulation simulation =
       startForkedCluster(4, BankSet.of(3, 4, 5, 6), BankSet.of(0, 1), BankSet.of(2));
@@ -161,33 +162,109 @@ class ReplayCaseTest {
   /** The damaged block stands for the seconds in which a long winner is committed. */
   @Test
   void takesNoSnapshotAfterItsRollbackIfItHasStoredTheWinner() {
-    int snapshotSyncDistance = 100;
+    assertNoSnapshot(stallInLongWinner());
+  }
+
+  @Test
+  void takesNoSnapshotIfItRestartsAfterItsRollbackAndLacksOneBlockOfTheWinner() {
+    BlockId winnerId = stallInLongWinner();
+    var host = simulation.getHost(2);
+    assertNoSnapshot(winnerId);
+    assertThat(simulation.getStatus(2).epoch()).isEqualTo(1);
+
+    host.crashReplica();
+    simulation.runFor(1_000);
+    host.startReplica();
+
+    assertNoSnapshot(winnerId);
+    simulation.healNetwork();
+    simulation.runUntil(() -> simulation.getStatus(2).isWritable(), 30_000);
+  }
+
+  /**
+   * A catch-up commits blocks before it reaches their certificate, and a start cuts them off. The
+   * block that no peer can read keeps this one from its certificate, and the other damaged block
+   * stands for the seconds in which the stored blocks are executed again.
+   */
+  @Test
+  void takesNoSnapshotIfItRestartsWithStoredBlocksAboveItsCertificate() {
+    simulation = startCluster(SNAPSHOT_SYNC_DISTANCE, 7, BankSet.EMPTY);
+    var host = simulation.getHost(6);
+    MemoryDisk disk = host.getDisk();
+    simulation.runUntil(() -> simulation.getStatus(6).checkpointHeight() > 10, 60_000);
+    host.crashReplica();
+    BlockId firstTip = disk.getCommittedTip();
+    long missingHeight = firstTip.height() + 60;
+    simulation.runUntil(() -> simulation.getStatus(0).checkpointHeight() > missingHeight, 200_000);
+    BlockId missingId = simulation.getHost(0).getDisk().getCommittedId(missingHeight);
+    for (int bank = 0; bank < 6; bank++) {
+      simulation.getHost(bank).getDisk().damageRecord(missingId);
+    }
+    host.startReplica();
+    simulation.runUntil(() -> disk.getCommittedTip().height() == missingHeight - 1, 10_000);
+    simulation.runFor(2_000);
+    host.crashReplica();
+    BlockId damagedId = disk.getCommittedId(firstTip.height() + 5);
+    disk.damageRecord(damagedId);
+    holdRequests(6, damagedId);
+    simulation.runUntil(
+        () -> simulation.getStatus(0).checkpointHeight() > getFarHeight(firstTip), 200_000);
+
+    host.startReplica();
+    assertThat(disk.getCommittedTip().height()).isLessThanOrEqualTo(firstTip.height());
+    simulation.runFor(3_000);
+
+    assertThat(disk.getLowestHeight()).as("a snapshot raises the lowest height").isZero();
+    assertThat(disk.getCommittedTip().height()).isEqualTo(damagedId.height() - 1);
+  }
+
+  /** Returns the one block of the winner that replica 2, on the losing side, cannot read. */
+  private BlockId stallInLongWinner() {
     simulation =
         startForkedCluster(
-            snapshotSyncDistance,
+            SNAPSHOT_SYNC_DISTANCE,
             BankSet.of(8, 9, 10, 11, 12),
             BankSet.of(0, 1, 3, 4),
             BankSet.of(2, 5, 6, 7));
     BlockId winnerId = commitRejectedTransfer(simulation, 0);
     commitTransfer(simulation, 0, REJECTED_NUMBER + 1, 1, REJECTED_NUMBER + 1);
-    long height = winnerId.height() + snapshotSyncDistance + 20;
-    simulation.runUntil(() -> simulation.getStatus(0).committedTip().height() > height, 200_000);
+    simulation.runUntil(
+        () -> simulation.getStatus(0).committedTip().height() > getFarHeight(winnerId), 200_000);
     MemoryDisk disk = simulation.getHost(2).getDisk();
     simulation.healNetwork();
     simulation.runUntil(() -> disk.hasBlock(winnerId), 30_000);
     disk.damageRecord(winnerId);
     holdRequests(2, winnerId);
+    return winnerId;
+  }
 
-    simulation.runUntil(() -> simulation.getStatus(0).checkpointHeight() > height, 30_000);
+  private void assertNoSnapshot(BlockId winnerId) {
+    simulation.runUntil(
+        () -> simulation.getStatus(0).checkpointHeight() > getFarHeight(winnerId), 30_000);
     simulation.runFor(3_000);
 
+    MemoryDisk disk = simulation.getHost(2).getDisk();
     assertThat(disk.getLowestHeight()).as("a snapshot raises the lowest height").isZero();
     assertThat(disk.getCommittedTip().height()).isLessThan(winnerId.height());
+  }
+
+  private static long getFarHeight(BlockId id) {
+    return id.height() + SNAPSHOT_SYNC_DISTANCE + 20;
   }
 
   private static Simulation startForkedCluster(
       long snapshotSyncDistance, BankSet malicious, BankSet firstSide, BankSet secondSide) {
     int replicaCount = malicious.size() + firstSide.size() + secondSide.size();
+    var started = startCluster(snapshotSyncDistance, replicaCount, malicious);
+    started.startFork(
+        new AdversaryCommand.Fork(
+            ForkMode.CROSS_VIEW, malicious, firstSide, secondSide, BankSet.EMPTY));
+    started.runUntil(started.getMonitor()::hasForked, 30_000);
+    return started;
+  }
+
+  private static Simulation startCluster(
+      long snapshotSyncDistance, int replicaCount, BankSet malicious) {
     var base = ClusterOptions.DEFAULT_CONFIG;
     var config =
         new ReplicaConfig(
@@ -199,13 +276,7 @@ class ReplayCaseTest {
             base.gossipIntervalMillis(),
             snapshotSyncDistance,
             base.maximumPoolBytes());
-    var started =
-        Clusters.startCluster(new ClusterOptions(1, replicaCount, malicious, config, 30, true));
-    started.startFork(
-        new AdversaryCommand.Fork(
-            ForkMode.CROSS_VIEW, malicious, firstSide, secondSide, BankSet.EMPTY));
-    started.runUntil(started.getMonitor()::hasForked, 30_000);
-    return started;
+    return Clusters.startCluster(new ClusterOptions(1, replicaCount, malicious, config, 30, true));
   }
 
   /** Returns the block in which the side of {@code bank} rejects a transfer without funds. */

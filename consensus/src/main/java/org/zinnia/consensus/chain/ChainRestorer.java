@@ -46,11 +46,11 @@ final class ChainRestorer {
 
   /**
    * Executes the committed blocks above the executor's tip, and rolls the store back to the last
-   * one that it executed.
+   * one that it executed. Returns the former tip if only a certificate is missing for the rest.
    *
    * @param stored the saved commit certificate
    */
-  void executeStoredBlocks(
+  @Nullable BlockId executeStoredBlocks(
       @Nullable Certificate stored,
       long checkpointHeight,
       Consumer<ExecutedBlock> onCheckpointBlock) {
@@ -76,9 +76,12 @@ final class ChainRestorer {
         tryLoadRestartSnapshot(restart, checkpointHeight, certifiedHeight);
       }
     }
-    if (id != null) {
-      store.rollBack(id.height() - 1);
+    if (id == null) {
+      return null;
     }
+    BlockId formerTip = store.getCommittedTip();
+    store.rollBack(id.height() - 1);
+    return executor.isReconciled() && id.height() > certifiedHeight ? formerTip : null;
   }
 
   /** Skips to a committed {@code restart}, unless that passes over the checkpoint. */

@@ -74,13 +74,11 @@ public final class Committer {
   private final RecoveryPreview preview;
   private final EpochStarter epochStarter;
   private final CommitTargets targets;
+  private final StoredTip storedTip;
 
   private @Nullable VerifiedCertificate certificate;
 
   private @Nullable BranchDownload winnerDownload;
-
-  /** The current epoch's winner, once this replica has stored its branch to leave its own. */
-  private @Nullable BlockId storedWinnerId;
 
   private int remainingWork;
   private long lastReplayHeight;
@@ -95,6 +93,7 @@ public final class Committer {
     preview = new RecoveryPreview(context, executor, fetcher, listener::getCheckpoint);
     epochStarter = new EpochStarter(context, executor, fetcher, preview);
     targets = new CommitTargets(context, executor, fetcher, listener::onCertificateReleased);
+    storedTip = new StoredTip(context);
     store = context.getStore();
   }
 
@@ -114,7 +113,8 @@ public final class Committer {
     if (saved == null && (store.getCommittedTip() == null || store.getLowestHeight() > 0)) {
       resetToGenesis();
     }
-    restorer.executeStoredBlocks(stored, checkpointHeight, onCheckpointBlock);
+    storedTip.setStoredId(
+        restorer.executeStoredBlocks(stored, checkpointHeight, onCheckpointBlock));
     certificate =
         stored != null && Branch.isCommitted(store, stored.getBlockId())
             ? context.verifyCertificate(stored)
@@ -131,7 +131,7 @@ public final class Committer {
     releaseCertificate();
     targets.clearSkippedTargets();
     lastReplayHeight = 0;
-    storedWinnerId = null;
+    storedTip.clear();
     preview.cancel();
     store.putBlock(id, block);
     store.resetToCheckpoint(id, block, history);
@@ -143,7 +143,7 @@ public final class Committer {
   /** Gives up the targets of the closed epoch. */
   public void beginEpoch() {
     targets.releaseTargets();
-    storedWinnerId = null;
+    storedTip.clear();
     winnerDownload = null;
     lastReplayHeight = 0;
     preview.onRecord(context.getHistory().getRecords().getLast());
@@ -198,12 +198,11 @@ public final class Committer {
   }
 
   /**
-   * Returns the block up to which the chain needs no download: the committed tip, or the stored
-   * winner to which it returns after a rollback.
+   * Returns the block up to which the chain needs no download: the committed tip, or a stored block
+   * above it. Returns null for a bounded time while that is unknown.
    */
-  public BlockId getStoredTip() {
-    BlockId tip = Objects.requireNonNull(store.getCommittedTip());
-    return storedWinnerId != null && storedWinnerId.height() > tip.height() ? storedWinnerId : tip;
+  public @Nullable BlockId pollStoredTip() {
+    return storedTip.pollTip(isReconciled());
   }
 
   /** Returns how many certified blocks are still to be committed. */
@@ -330,6 +329,7 @@ public final class Committer {
     }
     BranchDownload download = winnerDownload;
     Branch branch = download.pollHeaders();
+    storedTip.countWinnerBlocks(branch);
     if (branch == null) {
       return;
     }
@@ -378,7 +378,7 @@ public final class Committer {
 
   /** Returns true once the committed tip is on {@code winner}. */
   private boolean leaveBranch(Branch winner) {
-    storedWinnerId = winner.getId(winner.getHeight());
+    storedTip.setStoredId(winner.getId(winner.getHeight()));
     BlockHeader fork = winner.getHeader(winner.forkHeight());
     // The preview keeps no state of a checkpoint, and the winner can have a certified one.
     if (fork == null

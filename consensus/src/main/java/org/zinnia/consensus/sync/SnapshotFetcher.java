@@ -88,12 +88,15 @@ public final class SnapshotFetcher {
    * Starts a download if {@code checkpoint} is far above {@code tip}, up to which the blocks are
    * stored. The caller has verified the certificate, and if its epoch is closed, that the current
    * committee stands behind its state root.
+   *
+   * @param tip null while it is unknown
    */
-  public void considerCheckpoint(Certificate checkpoint, BlockId tip) {
+  public void considerCheckpoint(Certificate checkpoint, @Nullable BlockId tip) {
     followEpoch();
     knownCheckpoint = checkpoint.statement();
     long height = checkpoint.getRank().height();
     if (!isActive()
+        && tip != null
         && height > consideredHeight
         && context.getTimeMillis() >= nextAttemptMillis
         && isFarBehind(tip, checkpoint)) {
