@@ -8,6 +8,7 @@ import static org.zinnia.storage.TestData.getSegmentPath;
 
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.storage.archive.Archive;
 import org.zinnia.storage.archive.ArchiveLocation;
+import org.zinnia.storage.archive.ObjectStore;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.disk.FailureLatch;
 import org.zinnia.storage.disk.FaultInjector;
@@ -31,9 +33,16 @@ class SegmentMemoryTest {
 
   private static final int SEGMENT_BYTES = 24 << 20;
   private static final int DOCUMENT_BYTES = 32 << 10;
+  private static final int LOCAL_LIMIT_BYTES = 4 << 20;
+
+  /** A part of 4 MiB is in the answer of the store, and in the window. */
+  private static final int DOWNLOAD_LIMIT_BYTES = 9 << 20;
+
+  /** {@code limitBytes} applies to the allocation since the previous sample. */
+  private record Sample(long allocatedBytes, int limitBytes) {}
 
   @TempDir Path data;
-  private final List<Long> allocatedByteCounts = new ArrayList<>();
+  private final List<Sample> samples = new ArrayList<>();
   private final FaultInjector recorder = new AllocationRecorder();
   private Path segment;
 
@@ -60,10 +69,17 @@ class SegmentMemoryTest {
 
   @Test
   void uploadsASegmentWithoutAnArrayOfItsLength() throws IOException {
-    var archive =
-        new Archive(new Disk(recorder), new ArchiveLocation.Bucket(new MemoryObjectStore()));
+    var objects = new MemoryObjectStore();
+    new Archive(new Disk(FaultInjector.NONE), new ArchiveLocation.Bucket(objects))
+        .prepareMove(segment);
+    objects.beforeRequest = () -> recordAllocation(DOWNLOAD_LIMIT_BYTES);
 
-    assertSmallBuffer(() -> archive.prepareMove(segment));
+    assertSmallBuffer(
+        () -> {
+          var store = new DiscardingStore(objects);
+          new Archive(new Disk(recorder), new ArchiveLocation.Bucket(store)).prepareMove(segment);
+          assertThat(store.uploadedBytes).isEqualTo(Files.size(segment));
+        });
   }
 
   @Test
@@ -72,7 +88,7 @@ class SegmentMemoryTest {
     var archive = new Archive(new Disk(FaultInjector.NONE), new ArchiveLocation.Bucket(objects));
     Path original = Files.copy(segment, other.resolve("original"));
     archive.prepareMove(segment).run();
-    objects.beforeRequest = () -> allocatedByteCounts.add(THREADS.getCurrentThreadAllocatedBytes());
+    objects.beforeRequest = () -> recordAllocation(DOWNLOAD_LIMIT_BYTES);
 
     assertSmallBuffer(() -> archive.exportFile(segment, other.resolve("copy")));
 
@@ -108,16 +124,48 @@ class SegmentMemoryTest {
   private void assertSmallBuffer(FailureLatch.FileTask task) throws IOException {
     // The first run also allocates for class loading.
     task.run();
-    allocatedByteCounts.clear();
-    allocatedByteCounts.add(THREADS.getCurrentThreadAllocatedBytes());
+    samples.clear();
+    recordAllocation(LOCAL_LIMIT_BYTES);
 
     task.run();
 
-    assertThat(allocatedByteCounts).hasSizeGreaterThan(2);
-    for (int index = 1; index < allocatedByteCounts.size(); index++) {
-      assertThat(allocatedByteCounts.get(index) - allocatedByteCounts.get(index - 1))
-          .as("the bytes allocated before read %d", index)
-          .isLessThan(SEGMENT_BYTES / 2);
+    recordAllocation(LOCAL_LIMIT_BYTES);
+    assertThat(samples).hasSizeGreaterThan(3);
+    for (int index = 1; index < samples.size(); index++) {
+      assertThat(samples.get(index).allocatedBytes - samples.get(index - 1).allocatedBytes)
+          .as("the bytes allocated before read %d, or after the last one", index)
+          .isLessThan(samples.get(index).limitBytes);
+    }
+  }
+
+  private void recordAllocation(int limitBytes) {
+    samples.add(new Sample(THREADS.getCurrentThreadAllocatedBytes(), limitBytes));
+  }
+
+  /** Allocates nothing for an upload, and afterwards reads from a store that has the object. */
+  private static final class DiscardingStore implements ObjectStore {
+    private final ObjectStore source;
+    long uploadedBytes;
+
+    DiscardingStore(ObjectStore source) {
+      this.source = source;
+    }
+
+    @Override
+    public void putObject(String name, Content content) throws IOException {
+      try (InputStream input = content.openStream()) {
+        uploadedBytes += input.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+
+    @Override
+    public String readRange(String name, String version, long offset, byte[] bytes)
+        throws IOException {
+      String readVersion = source.readRange(name, version, offset, bytes);
+      if (uploadedBytes == 0) {
+        throw new MissingObjectException(name + " is missing");
+      }
+      return readVersion;
     }
   }
 
@@ -131,7 +179,7 @@ class SegmentMemoryTest {
     @Override
     public void checkRead(Path path, long offset, int length) {
       if (thread.equals(Thread.currentThread()) && path.equals(segment)) {
-        allocatedByteCounts.add(THREADS.getCurrentThreadAllocatedBytes());
+        recordAllocation(LOCAL_LIMIT_BYTES);
       }
     }
   }
