@@ -22,7 +22,7 @@
 | 8,192, 10 million | 82 | 340 | 923 | 2,894 | Yes |
 | 16,000, 200 million | 82 | 340 | 1,200 | 7,056 | Yes |
 
-Not in the sum: the gateway API's incomplete requests and unread responses, which are mostly in direct memory. Their limits are fractions of the heap without the state. A faulty seat can also hold several of its reduced batch quotas.
+The gateway API's calls and the batches of faulty seats [use the collector's part](bugs/floods-outside-heap-budget.md).
 
 ## Copies of the state
 
@@ -37,7 +37,7 @@ Not in the sum: the gateway API's incomplete requests and unread responses, whic
 | **Count the arrays where they are allocated, and put further pages into mapped files** | Chosen. It is one place, `AccountPage.storeBalances`, for all the copies above. |
 | The same in direct memory | It would take the memory that the operator has withheld by `-Xmx`, and share a limit with the sockets. |
 
-Only the collector knows when an array is free, so `StateMemory` keeps a phantom reference for each 256 KiB. The count includes garbage, so `HeapMonitor` requests a collection near the limit, for at most a fifth of the time. A page in a file has no undo log, and is copied after each snapshot. It returns to the heap with the first such copy that finds room. The files have 4 MiB and no name. `SlotAllocator` reuses the slots of collected pages, and leaves an empty file to the collector. If one cannot be written, the page goes to the heap.
+Only the collector knows when an array is free, so `StateMemory` keeps a phantom reference for each 256 KiB. The count includes garbage, so `HeapMonitor` requests a collection near the limit, for at most a fifth of the time. A page in a file has no undo log, and is copied after each snapshot. It returns to the heap with the first such copy that finds room. The files have 4 MiB and no name. `SlotAllocator` reuses the slots of collected pages, and leaves an empty file to the collector. If one cannot be written, [the replica is discarded](bugs/full-disk-exhausts-short-heap.md).
 
 The steady path gains one null check for each read or write of a balance, and one copy of 4 KiB when a page's log is full. It was not timed apart, because the machine was overloaded.
 
@@ -49,5 +49,5 @@ A tenth of the heap was too little for the collector: with 480 MB and 30 million
 
 ## What is left
 
-- The tables of pages take 2 to 6 bytes an account, and stay in the heap. A state that grows far beyond the size at which a start is refused still exhausts it. The node logs an error from that size on, and an alert fires before it.
+- The tables of pages take 2 to 6 bytes an account, and stay in the heap. A state that grows far beyond the size at which a start is refused still exhausts it, and [the node then pauses](heap-reserve.md).
 - A replay keeps 8 bytes for each deferred transfer.

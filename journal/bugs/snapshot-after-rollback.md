@@ -14,4 +14,4 @@ The heap was probably short for the same reason. By calculation, the chunks and 
 
 **Wrong guess.** The first test had three honest replicas, and passed without the fix: they certify no checkpoint while one is behind.
 
-**What is left.** A replica that restarts between its rollback and the winner's commit can still take a snapshot. The choice also ignores the size of the state.
+**What is left.** The choice ignores the size of the state. [A restart](snapshot-after-restart-in-recovery.md) needed a second fix, which replaced `getStoredTip`.

@@ -103,7 +103,7 @@ public final class Node implements AutoCloseable {
         });
     try {
       OperatorServer operatorServer = node.startOperatorServerAndLoad(config, hooks);
-      heapMonitor.startChecks(node.runner::getHead);
+      heapMonitor.startChecks(node.runner);
       CompletableFuture<?> preparation =
           CompletableFuture.runAsync(
               () -> tables.prepareForLoad(node.runner), threads.maintenanceExecutor());

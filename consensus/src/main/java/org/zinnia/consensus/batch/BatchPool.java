@@ -23,6 +23,7 @@ import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.hash.Digest;
+import org.zinnia.protocol.memory.HeapBudget;
 import org.zinnia.protocol.memory.HeapShare;
 
 /**
@@ -62,6 +63,11 @@ public final class BatchPool {
     window = new SubmissionWindow(context, () -> countHeavyOrigins() > 0);
     limiter = new HeavyOriginLimiter(context, throughput, window);
     signatureQueue = new SignatureQueue(context, limiter, this::finishCheck);
+  }
+
+  /** Returns what a tolerated number of faulty seats can add once the pool has its share. */
+  public static long computeFaultyBytes(HeapBudget budget, int seatCount) {
+    return BatchQuotas.computeFaultyBytes(budget.getBytes(HeapShare.BATCH_POOL), seatCount);
   }
 
   public @Nullable Batch getBatch(Digest digest) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.entry.Batch;
 
 /**
@@ -54,6 +55,14 @@ final class BatchQuotas {
     this.seatCountSource = seatCountSource;
   }
 
+  static long computeFaultyBytes(long shareBytes, int seatCount) {
+    int quarterCount =
+        Reason.ACKNOWLEDGED.quarterCount + Reason.DUE.quarterCount + Reason.PROPOSED.quarterCount;
+    return Thresholds.getFaultBound(seatCount)
+        * (computeEqualBytes(shareBytes, seatCount)
+            + MINIMUM_REDUCED_QUOTA_BYTES / 4 * quarterCount);
+  }
+
   boolean tryCharge(Account account, Batch batch) {
     long totalBytes = usedBytes.getOrDefault(account, 0L) + getSize(batch);
     if (totalBytes > getCurrentQuotaBytes(account.reason) / 4 * account.reason.quarterCount) {
@@ -79,16 +88,25 @@ final class BatchQuotas {
 
   /**
    * While the pool exceeds its share of the heap, each seat keeps an equal part of that share. An
-   * origin is limited sooner than its peers, which would otherwise drop its batches.
+   * origin is limited sooner than its peers, which would otherwise drop its batches. The other
+   * reasons get only the minimum, because a faulty seat can fill all its accounts.
    */
   private long getCurrentQuotaBytes(Reason reason) {
     long shareBytes = shareSource.getAsLong();
     if (totalUsedBytes < (reason == Reason.SUBMITTED ? shareBytes / 2 : shareBytes)) {
       return quotaBytes;
     }
-    // A correct seat uses half of a quota.
-    long equalBytes = 2 * shareBytes / seatCountSource.getAsInt();
-    return Math.min(quotaBytes, Math.max(MINIMUM_REDUCED_QUOTA_BYTES, equalBytes));
+    boolean isFromOrigin = reason == Reason.SUBMITTED || reason == Reason.SENT_BY_ORIGIN;
+    return Math.min(
+        quotaBytes,
+        isFromOrigin
+            ? computeEqualBytes(shareBytes, seatCountSource.getAsInt())
+            : MINIMUM_REDUCED_QUOTA_BYTES);
+  }
+
+  /** A correct seat uses half of a quota. */
+  private static long computeEqualBytes(long shareBytes, int seatCount) {
+    return Math.max(MINIMUM_REDUCED_QUOTA_BYTES, 2 * shareBytes / seatCount);
   }
 
   private long getSize(Batch batch) {

@@ -2,9 +2,15 @@ package org.zinnia.consensus.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.protocol.entry.Batch;
 import org.zinnia.protocol.entry.UnsignedBatchBuilder;
+import org.zinnia.protocol.memory.HeapBudget;
+import org.zinnia.protocol.memory.HeapShare;
+import org.zinnia.protocol.memory.StateSize;
 
 class BatchQuotasTest {
   private static final long QUOTA_BYTES = 32 << 20;
@@ -30,6 +36,39 @@ class BatchQuotasTest {
     for (int bank = 0; bank < 31; bank++) {
       assertThat(fillQuota(quotas, BatchQuotas.Reason.SENT_BY_ORIGIN, bank)).isEqualTo(QUOTA_BYTES);
     }
+  }
+
+  /** Each faulty seat fills all its accounts, first those that a full pool reduces most. */
+  @ParameterizedTest
+  @CsvSource({
+    "1024, 4, 100000",
+    "2048, 31, 10000000",
+    "4096, 31, 10000000",
+    "8192, 31, 10000000",
+    "24576, 31, 200000000"
+  })
+  void fitsTheBatchesOfFaultySeatsBesideAllOtherLimits(
+      long heapMebibytes, int seatCount, long accountCount) {
+    var budget =
+        new HeapBudget(heapMebibytes << 20, new StateSize(13 * accountCount, 2 * accountCount));
+    long shareBytes = budget.getBytes(HeapShare.BATCH_POOL);
+    var quotas = new BatchQuotas(QUOTA_BYTES, () -> shareBytes, () -> seatCount);
+
+    long byteCount = 0;
+    for (var reason :
+        List.of(
+            BatchQuotas.Reason.PROPOSED,
+            BatchQuotas.Reason.DUE,
+            BatchQuotas.Reason.ACKNOWLEDGED,
+            BatchQuotas.Reason.SENT_BY_ORIGIN)) {
+      for (int bank = 0; bank < (seatCount - 1) / 3; bank++) {
+        byteCount += fillQuota(quotas, reason, bank);
+      }
+    }
+
+    long faultyBytes = BatchPool.computeFaultyBytes(budget, seatCount);
+    assertThat(byteCount).isLessThanOrEqualTo(shareBytes + faultyBytes);
+    assertThat(budget.isOvercommitted(faultyBytes)).isFalse();
   }
 
   private long fillQuota(BatchQuotas quotas, BatchQuotas.Reason reason, int bank) {

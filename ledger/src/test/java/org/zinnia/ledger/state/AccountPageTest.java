@@ -68,10 +68,10 @@ class AccountPageTest {
 
   @Test
   void keepsEveryVersionAndItsChangesWhilePagesLeaveAndReenterTheHeap() {
-    StateMemory.OverflowStore store =
-        byteCount -> random.nextBoolean() ? ByteBuffer.allocateDirect(byteCount) : null;
+    StateMemory.OverflowStore store = ByteBuffer::allocateDirect;
     List<Version> versions = new ArrayList<>(List.of(first));
-    StateMemory.getInstance().setOverflowStore(store, () -> 0);
+    StateMemory.getInstance()
+        .setOverflowStore(store, () -> random.nextBoolean() ? 0 : Long.MAX_VALUE);
     try {
       for (int index = 0; index < 1_000; index++) {
         Version parent = versions.get(Math.max(0, versions.size() - 1 - random.nextInt(2)));

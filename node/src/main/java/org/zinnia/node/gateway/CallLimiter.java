@@ -25,16 +25,19 @@ final class CallLimiter {
   }
 
   private final FairPool<GuardedCall<?, ?>> calls = createPool(() -> MAXIMUM_CALL_COUNT);
+  private final FairPool<GuardedCall<?, ?>> streamBytes;
   private final FairPool<GuardedCall<?, ?>> requestBytes;
   private final FairPool<GuardedCall<?, ?>> responseBytes;
   private final SetMultimap<Scope, GuardedCall<?, ?>> anonymousCalls = HashMultimap.create();
 
   /**
    * {@code memoryBytes} is the heap without the state. The direct memory has at least that limit.
+   * {@code callMemoryBytes} is the base for what is held in the heap.
    */
-  CallLimiter(LongSupplier memoryBytes) {
-    requestBytes = createPool(() -> memoryBytes.getAsLong() / 8);
-    responseBytes = createPool(() -> memoryBytes.getAsLong() / 4);
+  CallLimiter(LongSupplier memoryBytes, LongSupplier callMemoryBytes) {
+    streamBytes = createPool(() -> memoryBytes.getAsLong() / 8);
+    requestBytes = createPool(() -> callMemoryBytes.getAsLong() / 8);
+    responseBytes = createPool(() -> callMemoryBytes.getAsLong() / 4);
   }
 
   void addCall(GuardedCall<?, ?> call) {
@@ -56,7 +59,7 @@ final class CallLimiter {
   }
 
   void setRequestBytes(GuardedCall<?, ?> call, long byteCount) {
-    requestBytes
+    (call.hasSingleRequest() ? requestBytes : streamBytes)
         .putHolder(call, call.caller.getOwner(), byteCount)
         .forEach(evicted -> evicted.evictCall("buffered request bytes"));
   }
@@ -70,6 +73,7 @@ final class CallLimiter {
   void removeCall(GuardedCall<?, ?> call) {
     anonymousCalls.remove(new Scope(call), call);
     calls.removeHolder(call);
+    streamBytes.removeHolder(call);
     requestBytes.removeHolder(call);
     responseBytes.removeHolder(call);
   }

@@ -73,12 +73,20 @@ public final class GatewayServer implements AutoCloseable {
         host,
         host.getConfig().gatewayListenAddress(),
         ConnectionLimiter.computeTotalLimit(),
-        () -> HeapBudget.getCurrent().getWorkingBytes());
+        () -> HeapBudget.getCurrent().getWorkingBytes(),
+        () -> HeapBudget.getCurrent().getCallMemoryBytes());
   }
 
-  /** The limits on buffered bytes are fractions of {@code memoryBytes}. */
+  /**
+   * The limits on the streams' direct memory are fractions of {@code memoryBytes}, and those on the
+   * heap of other calls of {@code callMemoryBytes}.
+   */
   static GatewayServer start(
-      ReplicaHost host, String address, int connectionLimit, LongSupplier memoryBytes)
+      ReplicaHost host,
+      String address,
+      int connectionLimit,
+      LongSupplier memoryBytes,
+      LongSupplier callMemoryBytes)
       throws IOException {
 
     InetSocketAddress socketAddress = SocketAddresses.resolveAddress(address);
@@ -89,7 +97,8 @@ public final class GatewayServer implements AutoCloseable {
     ConnectionLimiter limiter = new ConnectionLimiter(connectionLimit);
     GrpcLog.installHandler();
     EventLoopGroup ioLoop = NettyTransport.createEventLoops("zinnia-gateway-io", 1);
-    CallGuard guard = new CallGuard(host, ioLoop, limiter, new CallLimiter(memoryBytes));
+    CallGuard guard =
+        new CallGuard(host, ioLoop, limiter, new CallLimiter(memoryBytes, callMemoryBytes));
     ioLoop.scheduleWithFixedDelay(guard::enforceLimits, 1, 1, TimeUnit.SECONDS);
     FairPool<SubmitConnection> submitBytes =
         new FairPool<>(() -> memoryBytes.getAsLong() / 8, FairPool.TieBreak.EVICT_REQUESTER);

@@ -111,8 +111,8 @@ public final class NodeMetrics implements ReplicaListener {
         "heap_limit_bytes", "Size of the Java heap.", _ -> HeapBudget.getCurrent().getHeapBytes());
     addGauge(
         "heap_required_bytes",
-        "Least heap with which the node starts with its present state.",
-        _ -> HeapBudget.getCurrent().getRequiredHeapBytes());
+        "Least heap for the present state and signature tables under load.",
+        _ -> HeapBudget.getCurrent().getLoadedHeapBytes());
     addCounter(
         "heap_overflow_bytes",
         "Balances that went to files because the heap was short.",

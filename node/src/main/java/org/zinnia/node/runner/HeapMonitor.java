@@ -4,11 +4,11 @@ import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.zinnia.consensus.api.CertifiedSnapshot;
 import org.zinnia.consensus.api.ChainHead;
+import org.zinnia.consensus.batch.BatchPool;
 import org.zinnia.io.MonotonicClock;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
 import org.zinnia.protocol.committee.Genesis;
@@ -19,15 +19,20 @@ import org.zinnia.protocol.memory.StateSize;
 
 /**
  * Keeps the process's {@link HeapBudget} in step with a node's state, and gives {@link StateMemory}
- * its files. It has its own thread, because a request for a collection blocks until that ends.
+ * its files. It has its own threads, because a request for a collection blocks until that ends.
  */
 public final class HeapMonitor implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 500;
+  private static final long RESERVE_INTERVAL_MILLIS = 50;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
   private static final long MINIMUM_GARBAGE_BYTES = 4 << 20;
 
   /** The requested collections take at most a fifth of the time. */
   private static final int IDLE_TIME_FACTOR = 4;
+
+  /** One for all nodes of this process. */
+  private static final HeapReserve RESERVE =
+      new HeapReserve(HeapBudget.getCurrent().getHeapBytes() / 16);
 
   private static final Logger LOG = LoggerFactory.getLogger(HeapMonitor.class);
 
@@ -36,8 +41,8 @@ public final class HeapMonitor implements AutoCloseable {
   private final VerifierTables tables;
   private final boolean isHeapChecked;
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("zinnia-heap").daemon().factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("zinnia-heap").daemon().factory());
   private StateSize stateSize;
   private long measuredHeight;
   private long allocatedBytesAtCollection;
@@ -69,13 +74,27 @@ public final class HeapMonitor implements AutoCloseable {
   }
 
   /** Call this once the replica is loaded. Throws like the constructor. */
-  public void startChecks(Supplier<ChainHead> headSource) {
-    updateBudget(headSource.get());
+  public void startChecks(ReplicaRunner runner) {
+    updateBudget(runner.getHead());
     checkHeap();
+    HeapGuard guard = new HeapGuard(RESERVE, runner::setHeapExhausted);
     var _ =
         executor.scheduleWithFixedDelay(
             () -> {
-              updateBudget(headSource.get());
+              HeapBudget budget = HeapBudget.getCurrent();
+              int seatCount = runner.getHead().history().getCommittee().getSize();
+              guard.checkReserve(
+                  budget,
+                  BatchPool.computeFaultyBytes(budget, seatCount),
+                  MonotonicClock.getMillis());
+            },
+            0,
+            RESERVE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> {
+              updateBudget(runner.getHead());
               reportShortage();
               collectGarbage();
               files.releaseUnusedFiles();
@@ -138,10 +157,12 @@ public final class HeapMonitor implements AutoCloseable {
     long marginBytes = budget.getBytes(HeapShare.STATE_COPIES) / 4;
     long allocatedBytes = memory.getAllocatedBytes();
     long startMillis = MonotonicClock.getMillis();
-    if (memory.getUsedBytes() > budget.getStateLimitBytes() - 2 * marginBytes
-        && allocatedBytes - allocatedBytesAtCollection
-            > Math.max(MINIMUM_GARBAGE_BYTES, marginBytes)
-        && startMillis >= nextCollectionMillis) {
+    boolean hasGarbage =
+        memory.getUsedBytes() > budget.getStateLimitBytes() - 2 * marginBytes
+            && allocatedBytes - allocatedBytesAtCollection
+                > Math.max(MINIMUM_GARBAGE_BYTES, marginBytes);
+    // A failed allocation makes garbage of the replica's ledger.
+    if (startMillis >= nextCollectionMillis && (files.pollFailure() || hasGarbage)) {
       allocatedBytesAtCollection = allocatedBytes;
       Runtime.getRuntime().gc();
       long endMillis = MonotonicClock.getMillis();

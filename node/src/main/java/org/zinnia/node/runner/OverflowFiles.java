@@ -7,9 +7,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.io.MonotonicClock;
-import org.zinnia.io.ThrottledLog;
 import org.zinnia.protocol.memory.StateMemory;
 import org.zinnia.protocol.receipt.AccountProof;
 
@@ -22,8 +19,6 @@ final class OverflowFiles implements StateMemory.OverflowStore {
   private static final int FILE_BYTES = 4 << 20;
 
   private static final int PAGE_BYTES = AccountProof.Page.SIZE * Long.BYTES;
-  private static final long RETRY_DELAY_MILLIS = 1_000;
-  private static final ThrottledLog LOG = new ThrottledLog(OverflowFiles.class);
 
   private final Path directory;
   private final SlotAllocator pages = new SlotAllocator(PAGE_BYTES, () -> mapFile(FILE_BYTES));
@@ -31,7 +26,7 @@ final class OverflowFiles implements StateMemory.OverflowStore {
   /** For the chunks of a download or of a save, which become garbage together. */
   private ByteBuffer chunks = ByteBuffer.allocate(0);
 
-  private long nextAttemptMillis = Long.MIN_VALUE;
+  private boolean hasFailed;
   private long allocatedBytes;
 
   OverflowFiles(Path directory) {
@@ -44,9 +39,9 @@ final class OverflowFiles implements StateMemory.OverflowStore {
   }
 
   @Override
-  public synchronized @Nullable ByteBuffer allocateBuffer(int byteCount) {
+  public synchronized ByteBuffer allocateBuffer(int byteCount) {
     ByteBuffer buffer = byteCount == PAGE_BYTES ? pages.allocateSlot() : allocateChunk(byteCount);
-    allocatedBytes += buffer == null ? 0 : byteCount;
+    allocatedBytes += byteCount;
     return buffer;
   }
 
@@ -55,23 +50,23 @@ final class OverflowFiles implements StateMemory.OverflowStore {
     pages.releaseCollectedSlots();
   }
 
-  private @Nullable ByteBuffer allocateChunk(int byteCount) {
+  /** Returns whether an allocation has failed since the last call. */
+  synchronized boolean pollFailure() {
+    boolean result = hasFailed;
+    hasFailed = false;
+    return result;
+  }
+
+  private ByteBuffer allocateChunk(int byteCount) {
     if (chunks.remaining() < byteCount) {
-      ByteBuffer next = mapFile(Math.max(FILE_BYTES, byteCount));
-      if (next == null) {
-        return null;
-      }
-      chunks = next;
+      chunks = mapFile(Math.max(FILE_BYTES, byteCount));
     }
     ByteBuffer buffer = chunks.slice(chunks.position(), byteCount);
     chunks.position(chunks.position() + byteCount);
     return buffer;
   }
 
-  private @Nullable ByteBuffer mapFile(int byteCount) {
-    if (MonotonicClock.getMillis() < nextAttemptMillis) {
-      return null;
-    }
+  private ByteBuffer mapFile(int byteCount) {
     Path path = directory.resolve("overflow-" + UUID.randomUUID() + ".tmp");
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       Files.delete(path);
@@ -82,11 +77,8 @@ final class OverflowFiles implements StateMemory.OverflowStore {
       }
       return file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, byteCount);
     } catch (IOException exception) {
-      nextAttemptMillis = MonotonicClock.getMillis() + RETRY_DELAY_MILLIS;
-      LOG.atWarn()
-          .addKeyValue("reason", exception.toString())
-          .log("cannot keep balances outside the full heap; free disk space, or raise -Xmx");
-      return null;
+      hasFailed = true;
+      throw new OverflowFileException(exception);
     }
   }
 }

@@ -37,6 +37,9 @@ final class ReplicaEvents implements ReplicaListener {
   private volatile UpgradeStatus upgradeStatus = UpgradeStatus.INITIAL;
   private volatile long refreshMillis;
 
+  /** The wall-clock time since which the heap is exhausted, or 0. */
+  private volatile long exhaustionMillis;
+
   void addListener(ReplicaListener listener) {
     listeners.add(listener);
   }
@@ -47,7 +50,7 @@ final class ReplicaEvents implements ReplicaListener {
 
   /** The core thread computes the status, so its last ACTIVE expires while it is blocked. */
   ReplicaStatus getStatus() {
-    ReplicaStatus status = Objects.requireNonNull(latestStatus);
+    ReplicaStatus status = applyExhaustion(Objects.requireNonNull(latestStatus));
     long ageMillis = MonotonicClock.getMillis() - refreshMillis;
     return status.isWritable() && ageMillis > STATUS_TIMEOUT_MILLIS
         ? createOutage(
@@ -70,9 +73,33 @@ final class ReplicaEvents implements ReplicaListener {
     latestStatus = status;
   }
 
+  /** Any thread. Call {@link #repeatStatus} afterwards. */
+  void setHeapExhausted(boolean isExhausted) {
+    exhaustionMillis = isExhausted ? System.currentTimeMillis() : 0;
+  }
+
+  boolean isHeapExhausted() {
+    return exhaustionMillis != 0;
+  }
+
+  void repeatStatus() {
+    onStatusChanged(Objects.requireNonNull(latestStatus));
+  }
+
   /** Announces that no replica is loaded. */
   void publishOutage(String reason, String nextAction) {
     onStatusChanged(createOutage(getStatus(), System.currentTimeMillis(), reason, nextAction));
+  }
+
+  private ReplicaStatus applyExhaustion(ReplicaStatus status) {
+    long sinceMillis = exhaustionMillis;
+    return sinceMillis == 0
+        ? status
+        : createOutage(
+            status,
+            sinceMillis,
+            "The heap is exhausted, so the node has disconnected from its peers.",
+            "Raise -Xmx in ZINNIA_JAVA_OPTS and restart the node. It resumes by itself if memory becomes free.");
   }
 
   private static ReplicaStatus createOutage(
@@ -139,7 +166,8 @@ final class ReplicaEvents implements ReplicaListener {
   @Override
   public void onStatusChanged(ReplicaStatus status) {
     refreshStatus(status);
-    notifyListeners(listener -> listener.onStatusChanged(status));
+    ReplicaStatus published = applyExhaustion(status);
+    notifyListeners(listener -> listener.onStatusChanged(published));
   }
 
   UpgradeStatus getUpgradeStatus() {

@@ -1,5 +1,6 @@
 package org.zinnia.node.runner;
 
+import com.google.common.base.Throwables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -102,6 +103,19 @@ public final class ReplicaRunner implements ReplicaHost {
     isStopped = true;
     endSession();
     link.transport.close();
+  }
+
+  /**
+   * A replica without peers and writes gets no blocks, so its state stops growing, and its batches
+   * expire. Any thread.
+   */
+  void setHeapExhausted(boolean isExhausted) {
+    events.setHeapExhausted(isExhausted);
+    threads.runOnCore(
+        () -> {
+          enableTransport();
+          events.repeatStatus();
+        });
   }
 
   /** Core thread only. Does nothing while no replica is loaded. */
@@ -256,7 +270,11 @@ public final class ReplicaRunner implements ReplicaHost {
     events.onHeadChanged(replica.getHead());
     events.onStatusChanged(replica.getStatus());
     ArchiveWaits.forbidWaits();
-    link.transport.setEnabled(true);
+    enableTransport();
+  }
+
+  private void enableTransport() {
+    link.transport.setEnabled(session != null && !events.isHeapExhausted());
   }
 
   /**
@@ -298,6 +316,11 @@ public final class ReplicaRunner implements ReplicaHost {
       events.publishOutage(
           "signing failed: " + failure.getMessage(),
           "Repair the hardware security module. The node tries it again by itself, but presents an incorrect PIN only once: correct the PIN file, or restart the node.");
+    } else if (Throwables.getCausalChain(failure).stream()
+        .anyMatch(OverflowFileException.class::isInstance)) {
+      events.publishOutage(
+          "storage failed: " + failure.getMessage(),
+          "Free disk space, or raise -Xmx and restart the node. It retries by itself.");
     } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
       events.publishOutage(
           "storage failed: " + failure.getMessage(),

@@ -44,7 +44,7 @@ final class SlotAllocator {
   }
 
   private final int slotBytes;
-  private final Supplier<@Nullable ByteBuffer> regionSource;
+  private final Supplier<ByteBuffer> regionSource;
   private final ReferenceQueue<ByteBuffer> collectedSlots = new ReferenceQueue<>();
   private final Set<Region> regions = new HashSet<>();
 
@@ -55,19 +55,15 @@ final class SlotAllocator {
   private long nextSequence;
   private int usedSlotCount;
 
-  SlotAllocator(int slotBytes, Supplier<@Nullable ByteBuffer> regionSource) {
+  SlotAllocator(int slotBytes, Supplier<ByteBuffer> regionSource) {
     this.slotBytes = slotBytes;
     this.regionSource = regionSource;
   }
 
-  /** Returns null if no slot is free, and the source has no further region. */
-  @Nullable ByteBuffer allocateSlot() {
+  ByteBuffer allocateSlot() {
     releaseCollectedSlots();
     if (openRegions.isEmpty()) {
       ByteBuffer memory = regionSource.get();
-      if (memory == null) {
-        return null;
-      }
       Region added = new Region(nextSequence++, memory, memory.capacity() / slotBytes);
       regions.add(added);
       openRegions.add(added);

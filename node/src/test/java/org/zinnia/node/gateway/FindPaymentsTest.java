@@ -157,7 +157,9 @@ class FindPaymentsTest {
   @Test
   void chargesAnIncompleteSearchToItsCall() throws Exception {
     var request = createIdRequest(Limits.MAXIMUM_REQUEST_ENTRY_COUNT).build();
-    try (var server = GatewayServer.start(cluster.getHost(0), "127.0.0.1:0", 32, () -> 640 << 10)) {
+    try (var server =
+        GatewayServer.start(
+            cluster.getHost(0), "127.0.0.1:0", 32, () -> 1L << 30, () -> 640 << 10)) {
       var channel =
           RawStream.createChannel(
               cluster.network.banks().getFirst(),

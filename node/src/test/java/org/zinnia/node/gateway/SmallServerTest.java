@@ -54,7 +54,11 @@ class SmallServerTest {
     cluster.startNode(0, Map.of(), NodeHooks.NONE);
     server =
         GatewayServer.start(
-            cluster.getHost(0), "127.0.0.1:0", CONNECTION_LIMIT, () -> MEMORY_BYTES);
+            cluster.getHost(0),
+            "127.0.0.1:0",
+            CONNECTION_LIMIT,
+            () -> MEMORY_BYTES,
+            () -> MEMORY_BYTES);
   }
 
   @AfterEach

@@ -1,6 +1,7 @@
 package org.zinnia.node.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -36,7 +37,10 @@ class OverflowFilesTest {
   }
 
   @Test
-  void returnsNullIfItCannotCreateAFile() {
-    assertThat(new OverflowFiles(directory.resolve("missing")).allocateBuffer(4096)).isNull();
+  void throwsIfItCannotCreateAFile() {
+    var files = new OverflowFiles(directory.resolve("missing"));
+
+    assertThatThrownBy(() -> files.allocateBuffer(4096)).isInstanceOf(OverflowFileException.class);
+    assertThat(files.pollFailure()).isTrue();
   }
 }

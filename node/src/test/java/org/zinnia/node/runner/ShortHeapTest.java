@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.consensus.api.ReplicaListener;
+import org.zinnia.consensus.api.ReplicaStatus;
 import org.zinnia.ledger.Ledger;
 import org.zinnia.ledger.signature.GatewayKeys;
 import org.zinnia.ledger.snapshot.LedgerSnapshot;
@@ -20,6 +24,7 @@ import org.zinnia.node.Node;
 import org.zinnia.node.TestCluster;
 import org.zinnia.node.TestNetwork;
 import org.zinnia.node.hook.NodeHooks;
+import org.zinnia.node.host.ReplicaHost;
 import org.zinnia.protocol.chain.CertificateVerifier;
 import org.zinnia.protocol.committee.Genesis;
 import org.zinnia.protocol.crypto.LibraryVerifier;
@@ -48,6 +53,17 @@ class ShortHeapTest {
   void takesOverFromAnotherReleaseWithAHeapThatAStartRefuses()
       throws IOException, InterruptedException {
     assertThat(runInLeastHeap(Successor.class)).contains("start refused", "successor active");
+  }
+
+  @Test
+  void failsACopyOfTheStateThatFitsNeitherTheHeapNorTheDisk()
+      throws IOException, InterruptedException {
+    assertThat(runInLeastHeap(DisklessStateCopier.class)).contains("copy failed");
+  }
+
+  @Test
+  void refusesWritesWhileItsHeapIsExhaustedAndResumes() throws IOException, InterruptedException {
+    assertThat(runInLeastHeap(HeapFiller.class)).contains("node paused", "node resumed");
   }
 
   /** Returns the output of a process that has ended normally. */
@@ -111,6 +127,60 @@ class ShortHeapTest {
         long rootCount = copies.stream().map(LedgerSnapshot::getStateRoot).distinct().count();
         System.out.println("copy_count=" + copies.size() + " root_count=" + rootCount);
       }
+    }
+  }
+
+  /** No file can be created in a missing directory, as on a full disk. */
+  static final class DisklessStateCopier {
+    private DisklessStateCopier() {}
+
+    static void main(String[] arguments) {
+      assertThatThrownBy(() -> StateCopier.main(new String[] {arguments[0] + "/missing"}))
+          .hasMessageContaining("cannot keep balances outside the full heap");
+      System.out.println("copy failed");
+    }
+  }
+
+  /** The arrays stand for the tables of a state that grows until the heap is exhausted. */
+  static final class HeapFiller {
+    private HeapFiller() {}
+
+    static void main(String[] arguments) throws IOException {
+      try (var cluster = new TestCluster(Path.of(arguments[0]), 1)) {
+        cluster.startAllNodes();
+        cluster.commitTransfer(0, 0);
+        ReplicaHost host = cluster.getHost(0);
+        var statuses = new ConcurrentLinkedQueue<ReplicaStatus>();
+        host.addListener(
+            new ReplicaListener() {
+              @Override
+              public void onStatusChanged(ReplicaStatus status) {
+                statuses.add(status);
+              }
+            });
+        List<byte[]> arrays = new ArrayList<>();
+        // The collector clears this when the heap is nearly full, and the arrays then grow slowly.
+        var marker = new SoftReference<>(new byte[1 << 10]);
+        while (marker.get() != null) {
+          arrays.add(new byte[64 << 10]);
+        }
+
+        TestNetwork.waitUntil(
+            "the pause",
+            () -> {
+              arrays.add(new byte[16 << 10]);
+              return statuses.stream()
+                  .anyMatch(
+                      status ->
+                          status.reason().contains("heap is exhausted") && !status.isWritable());
+            });
+        System.out.println("node paused after array_count=" + arrays.size());
+        arrays.clear();
+        cluster.waitUntilActive(0);
+        cluster.commitTransfer(0, 1);
+        System.out.println("node resumed");
+      }
+      System.exit(0);
     }
   }
 

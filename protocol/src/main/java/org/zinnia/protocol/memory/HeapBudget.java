@@ -25,6 +25,9 @@ public final class HeapBudget {
   /** What a second ledger needs for its registries, and for the index runs that it prepares. */
   private static final long SECOND_LEDGER_BYTES = 96 << 20;
 
+  /** A quarter of this holds the largest answer of a lookup while it is built. */
+  private static final long MINIMUM_CALL_MEMORY_BYTES = 288 << 20;
+
   /** For a host whose behavior must not depend on its heap. No limit is below its maximum. */
   public static final HeapBudget UNLIMITED = new HeapBudget(1L << 40, StateSize.EMPTY);
 
@@ -39,7 +42,7 @@ public final class HeapBudget {
   public HeapBudget(long heapBytes, StateSize state) {
     this.heapBytes = heapBytes;
     this.state = state;
-    long usableBytes = heapBytes - Math.min(heapBytes / 5, MAXIMUM_COLLECTOR_BYTES);
+    long usableBytes = heapBytes - getCollectorBytes();
     long spareBytes =
         usableBytes - MINIMUM_SHARE_BYTES - state.getLedgerBytes() - state.signatureTableBytes();
     long firstCopyBytes = Math.clamp(spareBytes / 2, 0, state.balanceBytes());
@@ -99,6 +102,38 @@ public final class HeapBudget {
   }
 
   /**
+   * Returns the base of the limits on the heap that the gateway API's calls hold: an eighth for
+   * requests and a quarter for responses. Only a flood reaches them, so they are taken from the
+   * collector's part, which makes the node slower.
+   */
+  public long getCallMemoryBytes() {
+    return Math.min(getWorkingBytes(), Math.max(MINIMUM_CALL_MEMORY_BYTES, getCollectorBytes()));
+  }
+
+  /**
+   * Returns whether the heap is exhausted if every limit is reached at once.
+   *
+   * @param faultyBatchBytes what faulty seats can add to a full {@link HeapShare#BATCH_POOL}
+   */
+  public boolean isOvercommitted(long faultyBatchBytes) {
+    long allShareBytes = shareBytes.values().stream().mapToLong(Long::longValue).sum();
+    long floodBytes = getCallMemoryBytes() / 8 * 3 + faultyBatchBytes;
+    return allShareBytes
+            - getBytes(HeapShare.STATE_COPIES)
+            + stateLimitBytes
+            + getTableBytes()
+            + floodBytes
+        > heapBytes;
+  }
+
+  /**
+   * Returns the least heap for a node under load, with the tables of all its snapshots and keys.
+   */
+  public long getLoadedHeapBytes() {
+    return Math.max(getRequiredHeapBytes(), PROCESS_BYTES + getTableBytes());
+  }
+
+  /**
    * Returns the least heap with which a node starts. That holds under half of the balances, and the
    * tables of a single snapshot, which are a quarter of {@link StateSize#otherBytes}.
    */
@@ -109,6 +144,15 @@ public final class HeapBudget {
 
   public boolean isSufficient() {
     return heapBytes >= getRequiredHeapBytes();
+  }
+
+  private long getCollectorBytes() {
+    return Math.min(heapBytes / 5, MAXIMUM_COLLECTOR_BYTES);
+  }
+
+  /** Returns the part of the state that cannot leave the heap. */
+  private long getTableBytes() {
+    return state.otherBytes() + state.signatureTableBytes();
   }
 
   /** Returns the highest value whose shares fit in {@code totalBytes}, or 0. */

@@ -22,8 +22,8 @@ public final class StateMemory {
    */
   @FunctionalInterface
   public interface OverflowStore {
-    /** Returns null if the store has no space. Any thread. */
-    @Nullable ByteBuffer allocateBuffer(int byteCount);
+    /** Throws if the store has no space, because the heap has none either. Any thread. */
+    ByteBuffer allocateBuffer(int byteCount);
   }
 
   private static final int SAMPLE_BYTES = 256 << 10;
@@ -53,7 +53,10 @@ public final class StateMemory {
     store = oldStore.equals(store) ? null : store;
   }
 
-  /** Returns null if the caller must allocate in the heap, and call {@link #trackObject}. */
+  /**
+   * Returns null if the caller must allocate in the heap, and call {@link #trackObject}. Throws
+   * like {@link OverflowStore#allocateBuffer}, after which the caller's ledger must be discarded.
+   */
   public @Nullable ByteBuffer allocateIfFull(int byteCount) {
     OverflowStore current = store;
     return current != null && tryCountOverflow(byteCount)

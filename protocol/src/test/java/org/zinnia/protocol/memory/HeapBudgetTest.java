@@ -3,6 +3,7 @@ package org.zinnia.protocol.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,6 +11,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapBudgetTest {
   private static HeapBudget createBudget(long heapMebibytes, long accountCount) {
     return new HeapBudget(heapMebibytes << 20, new StateSize(13 * accountCount, 2 * accountCount));
+  }
+
+  private static long sumLimits(HeapBudget budget) {
+    long shareBytes =
+        Arrays.stream(HeapShare.values())
+            .filter(share -> share != HeapShare.STATE_COPIES)
+            .mapToLong(budget::getBytes)
+            .sum();
+    return shareBytes + budget.getStateLimitBytes() + budget.getStateSize().otherBytes();
   }
 
   @ParameterizedTest
@@ -25,14 +35,41 @@ class HeapBudgetTest {
   })
   void fitsAllSharesBesideTheState(long heapMebibytes, long accountCount) {
     HeapBudget budget = createBudget(heapMebibytes, accountCount);
-    long shareBytes =
-        Arrays.stream(HeapShare.values())
-            .filter(share -> share != HeapShare.STATE_COPIES)
-            .mapToLong(budget::getBytes)
-            .sum();
 
-    assertThat(shareBytes + budget.getStateLimitBytes() + budget.getStateSize().otherBytes())
+    assertThat(sumLimits(budget))
         .isBetween(budget.getHeapBytes() * 79 / 100, budget.getHeapBytes() * 97 / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"640, 100000", "2048, 200000000", "8192, 10000000", "24576, 200000000"})
+  void fitsAFloodOfCallsBesideAllShares(long heapMebibytes, long accountCount) {
+    HeapBudget budget = createBudget(heapMebibytes, accountCount);
+    long callBytes = budget.getCallMemoryBytes() / 8 + budget.getCallMemoryBytes() / 4;
+
+    assertThat(sumLimits(budget) + callBytes).isLessThan(budget.getHeapBytes());
+    assertThat(budget.isOvercommitted(0)).isFalse();
+  }
+
+  @Test
+  void subtractsTheSignatureTablesFromTheShares() {
+    long tableBytes = 512 << 20;
+    var budget = new HeapBudget(2048L << 20, new StateSize(0, 0, tableBytes));
+
+    assertThat(sumLimits(budget) + tableBytes)
+        .isLessThanOrEqualTo(budget.getHeapBytes() * 81 / 100);
+  }
+
+  /** The least heap with large tables has 8,192 of them, and starts with 68 million accounts. */
+  @Test
+  void needsMoreHeapUnderLoadThanAtAStartForItsTables() {
+    var keys = new HeapBudget(640 << 20, new StateSize(880_000_000, 205_000_000, 256 << 20));
+    var sparse = new HeapBudget(256 << 20, new StateSize(0, 1_048L * 500_000));
+
+    for (HeapBudget budget : List.of(keys, sparse)) {
+      assertThat(budget.isSufficient()).isTrue();
+      assertThat(budget.getLoadedHeapBytes()).isGreaterThan(budget.getHeapBytes());
+      assertThat(budget.isOvercommitted(0)).isTrue();
+    }
   }
 
   @Test

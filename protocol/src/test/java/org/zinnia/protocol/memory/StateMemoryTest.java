@@ -34,7 +34,7 @@ class StateMemoryTest {
 
   @Test
   void keepsTheStoreOfALaterNode() {
-    StateMemory.OverflowStore earlier = _ -> null;
+    StateMemory.OverflowStore earlier = ByteBuffer::allocateDirect;
     StateMemory.OverflowStore later = ByteBuffer::allocate;
     memory.setOverflowStore(earlier, () -> 0);
     memory.setOverflowStore(later, () -> 0);
