@@ -94,6 +94,11 @@ class RetentionTest {
       assertThat(run.errorOutput()).contains("too old to decide");
     }
     bank.assertStatuses("PDNG NARR");
+    // An expired return may be paid, although no lookup finds it or its original.
+    writeReturn("RETURN", createdAt);
+    CommandRun returnRun = CommandRun.execute(directory, "transfer submit" + XML + CALLER);
+    assertThat(returnRun.exitCode()).as("%s", returnRun).isEqualTo(3);
+    bank.assertStatuses("PDNG NARR");
     bank.assertBalance(1000 - 8 - 250);
     banks.runJson(0, "transfer find " + REFERENCE + " --from 2020-01-01" + CALLER);
   }

@@ -28,7 +28,6 @@ import org.zinnia.cli.payment.PaymentLookups;
 import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.cli.payment.ResultsCsv;
-import org.zinnia.cli.payment.ReturnCheck;
 import org.zinnia.cli.payment.StatusReport;
 import org.zinnia.client.Submission;
 import org.zinnia.client.UnavailableException;
@@ -217,7 +216,6 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     } catch (InvalidDataException refusal) {
       throw LogAccess.convertRefusal(refusal);
     }
-    run.checkIdentifiers();
     if (content.message != null) {
       run.checkSettlementDate(content.message.creationTime());
       if (!hasStatedTime) {
@@ -225,7 +223,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
             content.message.creationTime(), log.paymentQueries(), "the parameter created_at");
       }
     }
-    run.checkReturns(new ReturnCheck(lookups, log.accounts()));
+    run.checkNewOrders(lookups, log.accounts());
     return run;
   }
 

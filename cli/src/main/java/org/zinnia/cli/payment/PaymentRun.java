@@ -51,6 +51,7 @@ public final class PaymentRun {
 
   private static final class Row {
     final Payment payment;
+    final Instant createdAt;
 
     /** The log's result before this run. */
     final @Nullable Receipt earlierReceipt;
@@ -67,14 +68,15 @@ public final class PaymentRun {
     /** Whether the result is {@link PaymentResult.Failure#AMBIGUOUS_IDENTIFIER}. */
     boolean isExcluded;
 
-    /** Whether the key's entry can be that of a later order, so that the row is not sent. */
+    /** Whether the ledger may have forgotten the order, so that the row is not sent. */
     boolean isTooOld;
 
     /** Null until the row is sent. */
     @Nullable Submission submission;
 
-    Row(Payment payment, @Nullable Receipt earlierReceipt, boolean isAmbiguous) {
+    Row(Payment payment, Instant createdAt, @Nullable Receipt earlierReceipt, boolean isAmbiguous) {
       this.payment = payment;
+      this.createdAt = createdAt;
       this.earlierReceipt = earlierReceipt;
       this.isAmbiguous = isAmbiguous;
       earlierResult = new SubmissionResult(earlierReceipt, null, null);
@@ -121,11 +123,12 @@ public final class PaymentRun {
     Supplier<Boolean> isUpgradedChain = Suppliers.memoize(() -> isUpgradedChain(lookups.queries()));
     List<Row> rows = new ArrayList<>(payments.size());
     for (Payment payment : payments) {
+      Instant orderTime = creationTimes.getOrDefault(payment.idempotencyKey(), createdAt);
       Receipt receipt = receipts.get(payment.idempotencyKey());
       Receipt formerReceipt =
           payment.getFormerKey() == null ? null : formerResults.next().receipt();
       if (results.get(rows.size()).isTooOld()) {
-        rows.add(new Row(payment, null, false));
+        rows.add(new Row(payment, orderTime, null, false));
         rows.getLast().isTooOld = true;
         continue;
       }
@@ -146,7 +149,7 @@ public final class PaymentRun {
             "the id of \"%s\" was used for a different transfer: %s; nothing was sent"
                 .formatted(payment.id(), describeEntry(receipt)));
       }
-      rows.add(new Row(payment, receipt, isAmbiguous));
+      rows.add(new Row(payment, orderTime, receipt, isAmbiguous));
     }
     compareDuplicates(rows, lookups);
     return new PaymentRun(rows);
@@ -316,16 +319,33 @@ public final class PaymentRun {
         optionName);
   }
 
-  /** Throws if an unused key can be the wrongly decoded form of a used one. */
-  public void checkIdentifiers() {
-    rows.stream()
-        .filter(Row::isKeyUnused)
-        .forEach(row -> EncodingDependentId.checkUnusedKey(row.payment));
+  /**
+   * Throws if an unused key can be the wrongly decoded form of a used one, or the log does not
+   * justify a return whose key it lacks. An expired order may be paid, so it is too old instead.
+   */
+  public void checkNewOrders(PaymentLookups lookups, AccountCheck accounts)
+      throws InterruptedException {
+    Map<Instant, Boolean> expiredTimes = new HashMap<>();
+    List<Payment> newPayments = new ArrayList<>();
+    for (Row row : rows) {
+      Payment payment = row.payment;
+      if (row.isKeyUnused()
+          && (payment.returnDetails() != null || payment.encodingDependentId() != null)) {
+        row.isTooOld =
+            expiredTimes.computeIfAbsent(
+                row.createdAt, time -> LedgerHorizon.isExpired(lookups.queries(), time));
+        if (!row.isTooOld) {
+          newPayments.add(payment);
+        }
+      }
+    }
+    newPayments.forEach(EncodingDependentId::checkUnusedKey);
+    originalTimes = new ReturnCheck(lookups, accounts).checkReturns(newPayments);
   }
 
   /**
-   * Excludes those keys from a cancel, which would succeed even if the order is paid under another
-   * spelling. Returns one message for each.
+   * Excludes the unused keys that depend on the encoding from a cancel, which would succeed even if
+   * the order is paid under another spelling. Returns one message for each.
    */
   public List<String> excludeAmbiguousIdentifiers() {
     List<String> messages = new ArrayList<>();
@@ -342,13 +362,7 @@ public final class PaymentRun {
     return messages;
   }
 
-  /** Throws unless the log justifies each return whose key it lacks. */
-  public void checkReturns(ReturnCheck check) throws InterruptedException {
-    originalTimes =
-        check.checkReturns(rows.stream().filter(Row::isKeyUnused).map(row -> row.payment).toList());
-  }
-
-  /** Call {@link #checkReturns} first, because a return is as old as its original. */
+  /** Call {@link #checkNewOrders} first, because a return is as old as its original. */
   public Submission submitPayment(GatewayClient client, Payment payment, Instant createdAt) {
     return client.submit(
         payment.idempotencyKey(),

@@ -15,7 +15,6 @@ import org.zinnia.cli.payment.PaymentLookups;
 import org.zinnia.cli.payment.PaymentResult;
 import org.zinnia.cli.payment.PaymentRun;
 import org.zinnia.cli.payment.PaymentSummary;
-import org.zinnia.cli.payment.ReturnCheck;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.QueryClient;
@@ -71,18 +70,15 @@ record PaymentFileRun(
       run =
           PaymentRun.lookUpPayments(
               content.payments(), content.createdAt(), Map.of(), caller.getGatewayId(), lookups);
-      switch (action) {
-        case SUBMIT -> run.checkIdentifiers();
-        case CANCEL -> run.excludeAmbiguousIdentifiers().forEach(progress);
-      }
       if (content.message() != null) {
         run.checkSettlementDate(content.message().creationTime());
         if (statedTime == null) {
           run.checkMessageTime(content.message().creationTime(), queries, "--created-at");
         }
       }
-      if (action == Action.SUBMIT) {
-        run.checkReturns(new ReturnCheck(lookups, accounts));
+      switch (action) {
+        case SUBMIT -> run.checkNewOrders(lookups, accounts);
+        case CANCEL -> run.excludeAmbiguousIdentifiers().forEach(progress);
       }
     } catch (UnavailableException exception) {
       progress.accept(

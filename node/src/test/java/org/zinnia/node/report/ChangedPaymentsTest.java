@@ -286,11 +286,7 @@ class ChangedPaymentsTest {
   void givesASecondUseOfAnIdAnotherStatementReferenceAndKeepsThoseOfVersionFour()
       throws IOException {
     int version4 = VERSION_5 & ~BlockHeader.RULES_V5;
-    String exported =
-        Digest.compute(createPayment(0, createTransfer(100).operation()).encode())
-                .toHex()
-                .substring(0, 30)
-            + "/D";
+    String exported = formatOldReference();
 
     assertThat(formatStatementReference(createHeader(0, 50, version4, 0, new Horizon(20, 0))))
         .isEqualTo(exported);
@@ -319,12 +315,15 @@ class ChangedPaymentsTest {
   @Test
   @ExpectedFailure("the reference of a first use in version 5")
   void givesAFirstUseOfAnIdInVersionFiveTheReferenceThatTheOldCommandExports() throws IOException {
-    int version4 = VERSION_5 & ~BlockHeader.RULES_V5;
-    Horizon horizon = new Horizon(60, 0);
-
-    assertThat(formatStatementReference(createHeader(1, 90, VERSION_5, 0, horizon)))
+    assertThat(formatStatementReference(createHeader(1, 90, VERSION_5, 0, new Horizon(60, 0))))
         .as("the reference of a first use in version 5")
-        .isEqualTo(formatStatementReference(createHeader(1, 90, version4, 0, horizon)));
+        .isEqualTo(formatOldReference());
+  }
+
+  /** The command of 0.4.0 hashes only the entry's content. */
+  private static String formatOldReference() {
+    EntryContent content = createPayment(0, createTransfer(100).operation());
+    return Digest.compute(content.encode()).toHex().substring(0, 30) + "/D";
   }
 
   private static String formatStatementReference(BlockHeader header) throws IOException {
