@@ -38,3 +38,21 @@ A second attempt looked for a fix that refuses visibly, or that scans only for t
 - **Two uses in version 4.** Release 0.4.0 has exported the second use under the first one's reference. One payee has dropped it. Another has booked it, because its duplicate check is shorter than the retention, or after its closing balance did not match. The first needs a new reference and the second the old one, and both have the same log. So a scan only exchanges one wrong booking for the other.
 - **Both commands.** The old command's reference is a function of the entry alone, so a second use either collides with the first or differs between the commands. The scan above would spare only the first uses.
 - **Refusing the old command.** Its statement makes the same calls as any library of 0.4.0, which must keep working, so a node cannot refuse only that command. The new command cannot know what the old one has exported.
+
+## The two issues exclude each other
+
+A third attempt built the other rules and ran them on real processes, beside the real command of 0.4.0. Each chain had three credits: a key's first use, its second use with equal values, and a new key after the horizon had moved. The table has the entries that a payee books by `AcctSvcrRef`, first from the new command alone, and then from both. Right is 3 and 3. The old command alone gives 2.
+
+| Blocks that hash the horizon | Chain of version 4 | Chain of version 5 |
+|---|---|---|
+| None | 2 and 2 | 2 and 2 |
+| Those of version 5 (present) | 2 and 2 | 3 and 4 |
+| All | 3 and 4 | 3 and 4 |
+
+**Proof.** Let `f` be the old command's reference, `g` any new one, and `a` and `b` two uses with equal values. `f` hashes only the content, so `f(a) = f(b)`. If no entry is booked twice, `g` equals `f` on every entry that the old command can export. Then `g(a) = g(b)`, and one of them is dropped. So both issues end only if the old command cannot export a second use.
+
+It has already exported those of version 4. For version 5 a node would have to refuse it. Its statement calls only the public methods of `QueryClient` and sends no name of its own, so that would also stop the libraries of 0.4.0, which must keep working.
+
+**The choice.** The present rule stays. "None" drops every second use for ever. "All" mends the second uses of version 4, but books every entry since the horizon's first move twice if a bank exports an old period again. With the present rule, neither harm reaches a block of version 5 that only the new command exports.
+
+**A weak test.** The expected failure for version 5 compared two references of the new code, so "All" would have passed both expected failures. It now compares with the hash of 0.4.0.

@@ -1,0 +1,22 @@
+# A later payment answered an expired order
+
+**Found by** independent tests of the clients, on real processes, after [three fixes](forgotten-receipt-answered-lookup.md) of the same mechanism.
+
+**How it showed.** Each case needs a key that is used again after the retention.
+
+1. A cancelled order read as `APPLIED` once a later order with its key was paid: in a repeat, a lookup and a cancel, and through a replica that withheld the horizon.
+2. A JSON array with one old order reported a new order as paid, with the forgotten receipt, and never sent it.
+3. `transfer cancel` with several keys reported a new order as cancelled, with the forgotten cancel. It was then paid.
+4. From reading, and then with mock replicas: an expired repeat shared the open submission of the later order, and so its receipt.
+
+**Cause.** The rule exempted applied entries, for messages without a time zone and for orders that execute as they expire. The other three gave one order the creation time of another.
+
+**Fix.** [One search decides for every interface.](../order-identity.md) An array looks each row up with its own time. A cancel of several keys refuses an expired time. Requests whose creation times are over five minutes apart get separate submissions.
+
+`transfer get` and the HTTP lookup now say `TOO_OLD` for any expired order without a result. They said "not found, repeat or cancel it".
+
+**Tests.** `ReusedKeyInterfacesTest` has 12 interfaces, four first outcomes, three later ones, and equal or other values. `ReusedKeyTest` has the faulty replica, the shared submission and the order that executes as it expires.
+
+**On real processes,** the five requests of case 1 gave `APPLIED` before and `TOO_OLD` after.
+
+**Cost.** A message without a time zone that needed `--created-at` needs it in its repeats too. Without it, the repeat was `ACSC`, and is now `PDNG` with `TOO_OLD`. `RetentionTest.asksForTheCreationTimeOfAMessageThatIsTooOldOnlyInSomeTimeZones` now expects both.
