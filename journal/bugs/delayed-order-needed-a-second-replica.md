@@ -14,7 +14,7 @@
 | A final block of version 4 or later has a legacy parent. | Those created over 60 s after that parent. The search accepts no payment for them anyway. |
 | The upgrade block, and a registry in which no gateway of the bank has used a sequence number | All |
 
-The client asks the other replicas after any other response, so a faulty one can neither lower nor raise the bound. The marker's lookup remains for when no replica gives such a proof, as with nodes of 0.4.0 or a compact history. If a search fails, the client loads the omitted epoch records and asks for the upgrade block again.
+The client asks the other replicas after any other response, so a faulty one can neither lower nor raise the bound. The marker's lookup and [the registry](compact-anchor-pays-lost-key-again.md) remain for when no replica gives such a proof, as with nodes of 0.4.0 or a compact history. If a search fails, the client loads the omitted epoch records and asks for the upgrade block again.
 
 | Rejected | Why |
 |---|---|
@@ -26,4 +26,4 @@ The client asks the other replicas after any other response, so a faulty one can
 
 **Tests.** `UpgradeBlockTest` in the client, and `JournalImportTest.paysADelayedOrderFromAfterTheUpgradeThroughOneReplica`.
 
-**What remains.** An order that is dated no later than 60 s after the last legacy block still needs `f + 1` replicas, if a gateway of its bank has sent legacy entries. The client's later orders wait behind it. One replica cannot prove that the order is unpaid, and trusting it would let a faulty one cause a second payment.
+**What remains.** An order that is dated no later than 60 s after the last legacy block still needs `f + 1` replicas, if a gateway of its bank has sent legacy entries. The client's later orders [pass it after 5 s](held-order-blocked-later-orders.md). One replica cannot prove that the order is unpaid, and trusting it would let a faulty one cause a second payment.

@@ -18,7 +18,7 @@ Nearly no order needs the search. Each of these excludes it:
 | The order was created after the start of an epoch of version 4 or later, or after the import. | The epoch records, or one lookup of the import's marker |
 | No replica proves block 1, and the bank has no such marker. | A lookup at `f + 1` replicas for each batch, as before a chain's first final block |
 
-The last two rows could need a second replica, so [the upgrade block's proof](delayed-order-needed-a-second-replica.md) now precedes them.
+The last two rows could need a second replica, so [the upgrade block's proof](delayed-order-needed-a-second-replica.md) now precedes them. The last one [was wrong](compact-anchor-pays-lost-key-again.md), and is removed.
 
 | Rejected | Why |
 |---|---|
@@ -30,6 +30,6 @@ The last two rows could need a second replica, so [the upgrade block's proof](de
 
 **On four real replicas** that were upgraded from 0.3.0, a `PUT` right after an epoch change paid again before the fix, and a cancel said `CANCELLED`. After it, both returned the old payment, and an unpaid old order was paid (one run each).
 
-**Tests.** `JournalImportTest.paysNoKeyOfALostJournalAgainThroughTheLibrary`, and in the client's `ImportedKeyTest` `sendsANewOrderAfterAnOldOneThatNeedsTheSearchForLostKeys` and `sendsNoOldOrderWhileTheGatewaysOfAnUpgradedChainAreUnproven`.
+**Tests.** `JournalImportTest.paysNoKeyOfALostJournalAgainThroughTheLibrary`, and in the client's `ImportedKeyTest` `sendsANewOrderAfterAnOldOneThatNeedsTheSearchForLostKeys` and `sendsNoOldOrderWhileTheOldGatewaysAreUnproven`.
 
 **What remains** has [no fix](lost-journal-paid-through-another-gateway.md#what-remains): the old library's payment without a reference left no trace of its key.

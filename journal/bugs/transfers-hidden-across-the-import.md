@@ -27,3 +27,12 @@ The ledger alone could close the race above: it replays the transfer, lists its 
 - It is safe only for a bank that has imported nothing. The state of version 4 does not record that, and a cancelled import leaves no number there. So it would not help a chain that release 0.4.0 has upgraded.
 - It still needs replay blocks with sequence numbers after the upgrade block. The search for [lost keys](lost-journal-paid-through-the-library.md) and the import both rely on those numbers never changing again.
 - The first two rows, and so the known issue, would stay. Each reversal has its proof.
+
+## Why the first two rows have no fix
+
+Take two runs in which the hidden transfer is saved, and the bank's import finds its number unused.
+
+1. The application leaves the order alone.
+2. The application pays it again under a new key, as a final cancel allows. Or it repeats the unpaid key, of which the ledger sees only a hash.
+
+A third run has the entries of the second, but the new payment is a separate order with equal values. The ledger's input is the same in the last two, so every rule that replays the transfer in the third pays twice in the second. Comparing values would revert the third and miss a repeat with a corrected amount. In the first run, the repeat can still come after the replay. An old transfer with a reference is no exception, because the new order may have another one.

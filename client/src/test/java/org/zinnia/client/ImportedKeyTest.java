@@ -17,6 +17,7 @@ import org.zinnia.client.SubmissionResult.Kind;
 import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.Operation;
+import org.zinnia.protocol.epoch.EpochHistory;
 import org.zinnia.protocol.receipt.Receipt;
 
 /** A key that an older release has used gets the receipt of that release's entry. */
@@ -75,7 +76,7 @@ class ImportedKeyTest {
     }
   }
 
-  /** Without a final block, the absence of the import's marker shows that no key is lost. */
+  /** Without a proof of block 1, a registry without old gateways shows that no key is lost. */
   @ParameterizedTest(name = "provesFirstBlock={0}")
   @ValueSource(booleans = {false, true})
   void sendsANewOrderAfterAnOldOneThatNeedsTheSearchForLostKeys(boolean provesFirstBlock) {
@@ -92,11 +93,48 @@ class ImportedKeyTest {
     assertThat(cluster.replicas.getFirst().lookupCount).hasValue(provesFirstBlock ? 0 : 1);
   }
 
-  @Test
-  void sendsNoOldOrderWhileTheGatewaysOfAnUpgradedChainAreUnproven() {
-    cluster.replicas.forEach(replica -> replica.provesFirstBlock = false);
-    cluster.chain.executeEntry(
-        createContent(LostKeyFinder.IMPORT_MARKER_KEY, new Operation.Cancel()));
+  /** The bank has completed its import without a marker. */
+  @ParameterizedTest(name = "isCompact={0}")
+  @ValueSource(booleans = {false, true})
+  void findsALostKeyWithoutTheUpgradeBlock(boolean isCompact) {
+    for (MockReplica replica : cluster.replicas) {
+      replica.provesFirstBlock = false;
+      replica.oldGatewayIds = List.of(MockChain.OTHER_GATEWAY_ID);
+    }
+    cluster.chain.closeEpoch();
+    EpochHistory history = cluster.chain.getHistory();
+    Receipt old =
+        cluster.chain.executeEntry(
+            new EntryContent(MockChain.OTHER_GATEWAY_ID, 0, createTransfer(1, DERIVED)));
+    cluster.chain.certifyCheckpoint();
+
+    try (var other =
+        new SimulatedProcess(
+            cluster, isCompact ? history.startFromSummary(history.getSummary(1)) : history)) {
+      var client = other.openClient();
+      other.runFor(60_000);
+
+      assertThat(
+              other
+                  .awaitFinal(client.submit("key", createTransfer(1), Instant.EPOCH))
+                  .receipt()
+                  .content())
+          .isEqualTo(old.content());
+    }
+    assertThat(cluster.chain.listPayments()).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "hasMarker={0}")
+  @ValueSource(booleans = {false, true})
+  void sendsNoOldOrderWhileTheOldGatewaysAreUnproven(boolean hasMarker) {
+    for (MockReplica replica : cluster.replicas) {
+      replica.provesFirstBlock = false;
+      replica.provesRegistry = false;
+    }
+    if (hasMarker) {
+      cluster.chain.executeEntry(
+          createContent(LostKeyFinder.IMPORT_MARKER_KEY, new Operation.Cancel()));
+    }
     var client = process.openClient();
     process.runFor(60_000);
 

@@ -393,11 +393,15 @@ final class MockChain {
 
   /** A real chain has an empty final block 1 soon after its start, and this one has none. */
   synchronized BlockProof createFirstBlockProof() {
-    BlockHeader header = createHeader(Instance.MAIN, 1, Digest.ZERO, Digest.ZERO, Digest.ZERO);
+    BlockHeader header = createEmptyHeader(1);
     Statement statement =
         Statement.forAttestation(history.getEpoch(), header.computeId(), Digest.ZERO);
     return new BlockProof(
         header, null, certifyStatement(statement.withKind(StatementKind.CONFIRM)));
+  }
+
+  synchronized BlockHeader createEmptyHeader(long height) {
+    return createHeader(Instance.MAIN, height, Digest.ZERO, Digest.ZERO, Digest.ZERO);
   }
 
   private BlockProof createProof(int height) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.client.MockChain.createTransfer;
 
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,7 @@ class UpgradeBlockTest {
   void startProcess() {
     cluster.shaper = (_, bank, _) -> bank == 0 ? 0 : LinkShaper.CUT;
     cluster.replicas.getFirst().provesFirstBlock = false;
+    cluster.replicas.forEach(replica -> replica.oldGatewayIds = List.of(MockChain.GATEWAY_ID));
     process = new SimulatedProcess(cluster);
     first = createHeader(cluster.chain.getHistory().getStartHeader(0), 0, true);
     lastLegacy = createHeader(first, LAST_LEGACY_MILLIS, true);
@@ -88,7 +90,6 @@ class UpgradeBlockTest {
   }
 
   @Test
-  @ExpectedFailure("the payments while the old order waits")
   void sendsANewOrderAfterOneFromBeforeTheUpgrade() {
     cluster.replicas.getFirst().upgradeProofs = createResponse(upgrade, true, lastLegacy);
     var client = process.openClient();
@@ -99,7 +100,45 @@ class UpgradeBlockTest {
 
     assertThat(cluster.chain.listPayments())
         .as("the payments while the old order waits")
-        .contains(createTransfer(2));
+        .containsExactly(createTransfer(2));
+    assertThat(client.getStatus().lastError()).contains("from before release 0.4.0");
+  }
+
+  @Test
+  @ExpectedFailure("the payments through one replica")
+  void sendsAnUnpaidOrderFromBeforeTheUpgrade() {
+    cluster.replicas.getFirst().upgradeProofs = createResponse(upgrade, true, lastLegacy);
+
+    process.openClient().submit("old", createTransfer(1), LATEST_OLD_CREATION);
+    process.runFor(60_000);
+
+    assertThat(cluster.chain.listPayments()).as("the payments through one replica").hasSize(1);
+  }
+
+  @ParameterizedTest(name = "hasQuorum={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderThroughAnOutageOrAShortFailureOfTheSearch(boolean hasQuorum) {
+    MockReplica replica = cluster.replicas.getFirst();
+    replica.upgradeProofs = createResponse(upgrade, true, lastLegacy);
+    cluster.shaper = (_, _, _) -> 0;
+    try (var other = new SimulatedProcess(cluster)) {
+      var client = other.openClient();
+      other.runFor(UPGRADE_MILLIS);
+      cluster.replicas.forEach(next -> next.isSyncing = next != replica);
+      if (!hasQuorum) {
+        replica.state = Wire.ReplicaState.REPLICA_STATE_NO_QUORUM;
+      }
+
+      client.submit("old", createTransfer(1), LATEST_OLD_CREATION);
+      var later = client.submit("new", createTransfer(2), other.getNow());
+      other.runFor(hasQuorum ? 4_000 : 60_000);
+      assertThat(client.getStatus().pendingCount()).isEqualTo(2);
+      cluster.replicas.forEach(next -> next.isSyncing = false);
+      replica.state = Wire.ReplicaState.REPLICA_STATE_ACTIVE;
+      other.awaitSaved(later);
+    }
+
+    assertThat(cluster.chain.listPayments()).containsExactly(createTransfer(1), createTransfer(2));
   }
 
   @ParameterizedTest

@@ -62,8 +62,6 @@ public final class LostKeyFinder {
   /** No order of an old release has a later creation time. */
   private long latestCreationMillis = Long.MAX_VALUE;
 
-  private boolean hasLegacyBlock;
-
   /** Whether {@link #latestCreationMillis} has the lowest value that a replica can prove. */
   private boolean isUpgradeBlockProven;
 
@@ -138,6 +136,15 @@ public final class LostKeyFinder {
             loop);
   }
 
+  /** Returns whether the best replica claims that a quorum has just confirmed its chain. */
+  public CompletableFuture<Boolean> checkReplicaIsCurrent() {
+    return requestBlockProof(
+            bankLister.get().getFirst(), Wire.GetBlockProofRequest.newBuilder().setHeight(1))
+        .handle(
+            (response, failure) ->
+                failure == null && !Staleness.isTipStale(response.getView(), runtime.getHistory()));
+  }
+
   private CompletableFuture<Map<String, Receipt>> findReferences(
       List<Integer> senderIds, Map<String, Long> creationTimes) {
     List<String> keys =
@@ -188,8 +195,9 @@ public final class LostKeyFinder {
   }
 
   /**
-   * Returns no gateway if {@code earliestCreationMillis} is after the upgrade. A compact history
-   * cannot verify the upgrade block without a download.
+   * Returns no gateway if {@code earliestCreationMillis} is proven to be after the upgrade. A
+   * missing proof or marker excludes nothing. A compact history cannot verify the upgrade block
+   * without a download.
    */
   private CompletableFuture<List<Integer>> listOldGateways(long earliestCreationMillis) {
     if (oldGatewayIds != null) {
@@ -202,11 +210,11 @@ public final class LostKeyFinder {
                 .exceptionally(failure -> false);
     return upgradeProof
         .thenComposeAsync(
-            isProven -> isProven ? CompletableFuture.completedFuture(true) : findImportMarker(),
+            isProven -> isProven ? CompletableFuture.completedFuture(null) : recordImportTime(),
             loop)
         .thenComposeAsync(
-            isUpgraded ->
-                isUpgraded && earliestCreationMillis <= latestCreationMillis
+            unused ->
+                earliestCreationMillis <= latestCreationMillis
                     ? findFirstAnswer(this::requestOldGateways)
                         .thenApply(senderIds -> oldGatewayIds = senderIds)
                     : CompletableFuture.completedFuture(List.of()),
@@ -246,7 +254,6 @@ public final class LostKeyFinder {
         "the block at height %d is not proven final",
         header.height());
     if (header.isLegacy()) {
-      hasLegacyBlock = true;
       throw new UnavailableException("the replica has not proven the upgrade block");
     }
     if (header.height() == 1) {
@@ -260,17 +267,16 @@ public final class LostKeyFinder {
     return computeLatestCreation(parent);
   }
 
-  /** Returns whether the chain is known to be upgraded. The marker also bounds that time. */
-  private CompletableFuture<Boolean> findImportMarker() {
+  /** The import's marker is later than the upgrade. A bank can complete its import without one. */
+  private CompletableFuture<Void> recordImportTime() {
     return finder
         .findPayments(List.of(EntryId.fromKey(IMPORT_MARKER_KEY)), /* createdAt= */ null)
-        .thenApplyAsync(
+        .thenAcceptAsync(
             lookups -> {
               Receipt marker = lookups.getFirst().receipt();
               if (marker != null) {
                 recordLaterBlock(marker.blockProof().header());
               }
-              return marker != null || hasLegacyBlock;
             },
             loop);
   }

@@ -20,11 +20,15 @@ import org.zinnia.protocol.receipt.Receipt;
 /**
  * Holds an old order before its first send, if the ledger might not recognize its repeat. It can
  * have expired in an epoch that a compact history omits, or be paid under a key that no import has
- * bound. Later orders wait behind it, to keep their order. Runs on the client's loop.
+ * bound. Later orders wait behind it, to keep their order, unless the client's replica could
+ * execute them and the search keeps failing. Runs on the client's loop.
  */
 final class OldOrderCheck {
   private static final int BATCH_SIZE = 1_024;
   private static final long RETRY_MILLIS = 500;
+
+  /** How long failed searches delay later orders while the client's replica is current. */
+  private static final long ORDERING_TIMEOUT_MILLIS = 5_000;
 
   /** Each call passes a submission in the state WAITING. */
   interface Handler {
@@ -41,6 +45,12 @@ final class OldOrderCheck {
   private final SequencedSet<TrackedSubmission> held = new LinkedHashSet<>();
   private boolean isRunning;
   private String lastError = "";
+
+  /** Since when each search has failed although the client's replica was current. */
+  private long failureStartMillis = Long.MAX_VALUE;
+
+  /** Whether an order that needs no check is sent before the held ones. */
+  private boolean isReordering;
 
   OldOrderCheck(Caller caller, LostKeyFinder lostKeys, SigningHorizon horizon, Handler handler) {
     runtime = caller.getRuntime();
@@ -59,7 +69,7 @@ final class OldOrderCheck {
   void checkSubmission(TrackedSubmission submission) {
     if (submission.sendCount > 0
         || submission.getId().isSequence()
-        || (held.isEmpty() && !needsCheck(submission))) {
+        || ((held.isEmpty() || isReordering) && !needsCheck(submission))) {
       handler.onChecked(submission);
       return;
     }
@@ -76,6 +86,7 @@ final class OldOrderCheck {
     }
     isRunning = !held.isEmpty();
     if (!isRunning) {
+      clearFailure();
       return;
     }
     List<TrackedSubmission> batch =
@@ -97,6 +108,7 @@ final class OldOrderCheck {
         .whenCompleteAsync(
             (payments, failure) -> {
               if (failure == null) {
+                clearFailure();
                 batch.forEach(
                     next -> releaseSubmission(next, payments.get(next.getIdempotencyKey())));
                 startBatch();
@@ -104,15 +116,33 @@ final class OldOrderCheck {
                 lastError =
                     "%s can be from before release 0.4.0, and its lookup failed: %s"
                         .formatted(batch.getFirst(), Caller.describeFailure(failure));
-                loop.scheduleAt(loop.getNowMillis() + RETRY_MILLIS, this::startBatch);
+                lostKeys.checkReplicaIsCurrent().thenAcceptAsync(this::retryBatch, loop);
               }
             },
             loop);
   }
 
+  /** A search needs f + 1 replicas, and a payment only one. An outage reorders nothing. */
+  private void retryBatch(boolean isReplicaCurrent) {
+    long nowMillis = loop.getNowMillis();
+    failureStartMillis =
+        isReplicaCurrent ? Math.min(failureStartMillis, nowMillis) : Long.MAX_VALUE;
+    isReordering |= nowMillis - ORDERING_TIMEOUT_MILLIS >= failureStartMillis;
+    if (isReordering) {
+      List<TrackedSubmission> ready = held.stream().filter(next -> !needsCheck(next)).toList();
+      ready.forEach(next -> releaseSubmission(next, null));
+    }
+    loop.scheduleAt(nowMillis + RETRY_MILLIS, this::startBatch);
+  }
+
+  private void clearFailure() {
+    failureStartMillis = Long.MAX_VALUE;
+    isReordering = false;
+    lastError = "";
+  }
+
   private void releaseSubmission(TrackedSubmission submission, @Nullable Receipt payment) {
     held.remove(submission);
-    lastError = "";
     if (submission.getState() != State.WAITING) {
       return;
     }
