@@ -34,3 +34,9 @@ No rule on the remaining state can prevent that and let banks pay. A gateway can
 | Refuse all of those times | No bank could pay until the false date. That is [the bug](corrected-clocks-refused-orders.md) that lowering the expiry time fixed. |
 | Refuse only the times of the false blocks | It stops all payments at a later date, and misses every gateway with another offset. |
 | Lower the horizon, and index the old blocks again | Clients of 0.4.0 never take a lower horizon, so the ledger would skip their groups. The audit, the reversal proofs and the statement references rely on a horizon that only rises. |
+
+## Two equal proposals
+
+A review noted that banks can lower the marks by accident: they change the retention, and then also decide a second proposal with the same values. The ledger cannot tell that from the deliberate decision, which has the same entries. Comparing the proposal's date with the first decision would miss a proposal that is created again after a timeout.
+
+Only an operation of its own would separate them, and it was not added. `proposal show` and `proposal sign` now state this effect to each signer. It needs marks over a day ahead, and a quorum's signatures on both proposals.

@@ -139,6 +139,8 @@ public record ProposalText(ProposalDocument document, EpochHistory history) {
       }
       case Operation.ApproveRetention(Retention retention, long versionMillis) -> {
         lines.add(describeRetention(retention));
+        lines.add(
+            "If these values are in force already, it also lets the ledger forget the keys of blocks that false clocks have dated in the future.");
         lines.add(describeVersion(versionMillis));
       }
       case Operation.ApproveAccountLimit(int bank, int pageCount) ->
