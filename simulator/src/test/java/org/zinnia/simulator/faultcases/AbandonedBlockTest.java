@@ -35,6 +35,7 @@ import org.zinnia.protocol.chain.Rank;
 import org.zinnia.protocol.chain.Statement;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.chain.Vote;
+import org.zinnia.protocol.codec.Encodable;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Disposition;
@@ -275,6 +276,31 @@ class AbandonedBlockTest {
     script.simulation.runFor(10_000);
 
     assertKeepsLockThroughDiskReplacements(script, lock);
+  }
+
+  @Test
+  void namesTheAbandonedProposalsThatRelease040HasStored() {
+    var script = new ScriptedCluster(4, BankSet.EMPTY);
+    script.runUntilAll(script.getBanks(), status -> status.committedTip().height() > 2);
+    Host host = script.getHost(0);
+    BlockId id = host.getDisk().getCommittedId(1);
+    // The format version, the epoch and the ids.
+    Encodable stored = writer -> writer.writeByte(1).writeInt(0).writeList(List.of(id));
+    List<BlockId> namedIds = new ArrayList<>();
+    script.dropMessages(
+        (_, _, message) -> {
+          if (message instanceof GossipMessage.AbandonedProposalList list) {
+            namedIds.addAll(list.ids());
+          }
+          return false;
+        });
+
+    host.crashReplica();
+    host.getDisk().putDocument("abandoned-proposals", stored.encode());
+    host.startReplica();
+    script.simulation.runFor(10_000);
+
+    assertThat(namedIds).containsOnly(id);
   }
 
   /** The runbook's order: no other disk is replaced while {@link #VOTER} is unreachable. */
