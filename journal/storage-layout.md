@@ -89,7 +89,7 @@ The manual summarizes these rules of 0.4.0.
 
 | Path | Content | If it is lost |
 |---|---|---|
-| `FORMAT` | One line: `zinnia-data`, the format version, the chain id in hexadecimal. A start raises versions 1 to 3 to 4, and converts no other file. | The directory is refused. |
+| `FORMAT` | One line: `zinnia-data`, the format version, the chain id in hexadecimal. A start raises earlier versions to 5, and converts no other file. | The directory is refused. |
 | `log/NNNNNNNNNN.log` | Segments, sealed at 48 to 80 MiB (random at each start, so that replicas do not index at the same moment) or 2^20 committed entries. Only the highest is open. | Its blocks are unavailable until they are fetched again. A start logs missing ones, and refuses a missing oldest or unindexed segment. |
 | `log/FIRST-LAST.index` | A summary: the table of a damaged segment without kinds 5 and 8, saved by a scrub. A rebuild uses it in place of that segment's lost commits and documents. | Saved again by the next scrub. |
 | `index/FIRST-LAST.index` | An immutable table for a range of sealed segments. About 0.15% of the log. | Rebuilt from the log. |

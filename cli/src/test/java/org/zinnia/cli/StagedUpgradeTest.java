@@ -231,7 +231,9 @@ class StagedUpgradeTest {
 
     assertThat(node.isAlive()).isFalse();
     assertThat(node.exitValue()).isEqualTo(2);
-    assertThat(directory.resolve("seat.log")).content().contains("which is no longer in");
+    assertThat(directory.resolve("seat.log"))
+        .content()
+        .contains("which is no longer in", "active.json is damaged");
   }
 
   @Test

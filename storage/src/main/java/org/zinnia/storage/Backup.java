@@ -247,7 +247,8 @@ public final class Backup {
       DISK.syncPath(directory);
     }
     // Last, because a store refuses a log without this file.
-    target.writeFormatFile(DISK, chainId);
+    target.writeFormatFile(
+        DISK, chainId, Math.max(source.readVersion(), DataDirectory.PREPARED_DIRECTORY_VERSION));
     return partialSegments;
   }
 

@@ -73,6 +73,12 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   private volatile boolean isClosed;
 
+  private enum Access {
+    READ,
+    WRITE,
+    REPLICA
+  }
+
   /** Creates the layout if the directory has none, locks it and recovers the log. */
   public static FileChainStore open(Path dataDirectory, Digest chainId) throws IOException {
     return open(dataDirectory, chainId, StoreOptions.DEFAULTS);
@@ -80,16 +86,20 @@ public final class FileChainStore implements ChainStore, Closeable {
 
   public static FileChainStore open(Path dataDirectory, Digest chainId, StoreOptions options)
       throws IOException {
-    return openStore(new DataDirectory(dataDirectory), chainId, options, true);
+    return openStore(new DataDirectory(dataDirectory), chainId, options, Access.WRITE);
   }
 
-  /** Like {@link #open}, and meanwhile reads the state for the first {@link #loadSnapshot}. */
+  /**
+   * Like {@link #open}, for a replica: earlier releases refuse the directory afterwards. Meanwhile
+   * reads the state for the first {@link #loadSnapshot}.
+   */
   public static FileChainStore openWithState(
       Path dataDirectory, Digest chainId, StoreOptions options) throws IOException {
     SnapshotPreload preload =
         new SnapshotPreload(
             new DataDirectory(dataDirectory).getSnapshotDirectory(), options.faultInjector());
-    FileChainStore store = open(dataDirectory, chainId, options);
+    FileChainStore store =
+        openStore(new DataDirectory(dataDirectory), chainId, options, Access.REPLICA);
     Objects.requireNonNull(store.writer).getSnapshots().setPreload(preload);
     return store;
   }
@@ -103,7 +113,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       throws IOException {
     DataDirectory directory = new DataDirectory(dataDirectory);
     StoreOptions options = StoreOptions.DEFAULTS.withArchive(ArchiveLocation.addRetries(archive));
-    return openStore(directory, directory.readChainId(), options, false);
+    return openStore(directory, directory.readChainId(), options, Access.READ);
   }
 
   /**
@@ -125,18 +135,18 @@ public final class FileChainStore implements ChainStore, Closeable {
   }
 
   private static FileChainStore openStore(
-      DataDirectory directory, Digest chainId, StoreOptions options, boolean isWritable)
+      DataDirectory directory, Digest chainId, StoreOptions options, Access access)
       throws IOException {
     while (true) {
       Closer resources = Closer.create();
       try {
-        return new FileChainStore(directory, chainId, options, isWritable, resources);
+        return new FileChainStore(directory, chainId, options, access, resources);
       } catch (IOException | RuntimeException exception) {
         resources.close();
         Throwable cause =
             exception instanceof UncheckedIOException ? exception.getCause() : exception;
         // Closing deleted the corrupt table, so the next attempt rebuilds it.
-        if (!(isWritable && cause instanceof IndexTable.CorruptTableException)) {
+        if (access == Access.READ || !(cause instanceof IndexTable.CorruptTableException)) {
           throw exception;
         }
       }
@@ -147,7 +157,7 @@ public final class FileChainStore implements ChainStore, Closeable {
       DataDirectory directory,
       Digest chainId,
       StoreOptions options,
-      boolean isWritable,
+      Access access,
       Closer resources)
       throws IOException {
     this.directory = directory;
@@ -161,8 +171,13 @@ public final class FileChainStore implements ChainStore, Closeable {
     archiveMover =
         new ArchiveMover(this, new Archiver(directory, segments, files.sequences()), options);
     failures = new FailureLatch(directory.root());
+    boolean isWritable = access != Access.READ;
     if (isWritable) {
-      files.prepareForWrites(archiveMover, options, resources);
+      int directoryVersion =
+          access == Access.REPLICA
+              ? DataDirectory.DIRECTORY_VERSION
+              : DataDirectory.PREPARED_DIRECTORY_VERSION;
+      files.prepareForWrites(archiveMover, options, directoryVersion, resources);
     }
     StoreIndexes indexes =
         StoreIndexes.recoverIndexes(

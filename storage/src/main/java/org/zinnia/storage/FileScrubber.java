@@ -159,7 +159,7 @@ public final class FileScrubber {
     }
     store.getMetrics().corruptionCount.increment();
     LOGGER.error("{} is damaged; replacing it: {}", directory.getFormatFile(), cause);
-    directory.writeFormatFile(segments.disk(), store.getChainId());
+    directory.writeFormatFile(segments.disk(), store.getChainId(), DataDirectory.DIRECTORY_VERSION);
   }
 
   /** Deletes a damaged file, so that a statement uses the balances of another checkpoint. */

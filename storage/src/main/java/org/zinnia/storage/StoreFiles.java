@@ -36,7 +36,8 @@ record StoreFiles(
   }
 
   /** Locks the directory until {@code resources} close, and creates what a writable store needs. */
-  void prepareForWrites(ArchiveMover archiveMover, StoreOptions options, Closer resources)
+  void prepareForWrites(
+      ArchiveMover archiveMover, StoreOptions options, int directoryVersion, Closer resources)
       throws IOException {
     disk.createDirectory(directory.root());
     resources.register(DirectoryLock.acquireLock(directory.root()));
@@ -46,7 +47,7 @@ record StoreFiles(
     if (options.reserveBytes() > 0 || segments.archive().isObjectStore()) {
       archiveMover.archiver().prepareReferenceReserve();
     }
-    directory.upgradeFormatFile(disk);
+    directory.upgradeFormatFile(disk, directoryVersion);
     segments.prepareLog();
     archiveMover.markArchiveDirectory();
   }

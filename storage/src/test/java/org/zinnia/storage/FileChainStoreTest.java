@@ -140,6 +140,30 @@ class FileChainStoreTest {
     assertThat(formatFile).hasContent("zinnia-data 4 " + CHAIN_ID.toHex());
   }
 
+  /** Release 0.4.0 refuses version 5, and must still open what a command of this one prepares. */
+  @Test
+  void reachesFormatVersion5OnlyUnderAReplica(@TempDir Path copies) throws IOException {
+    openStore().close();
+    assertFormatVersion(4, copies.resolve("prepared"));
+
+    FileChainStore.openWithState(directory, CHAIN_ID, StoreOptions.DEFAULTS).close();
+    openStore().close();
+
+    assertFormatVersion(5, copies.resolve("started"));
+  }
+
+  /** A backup and a restore keep the version. */
+  private void assertFormatVersion(int version, Path copies) throws IOException {
+    Path backup = copies.resolve("backup");
+    Path restored = copies.resolve("restored");
+    Backup.create(directory, null, backup);
+    Backup.restore(backup, restored, null, 0);
+    for (Path root : List.of(directory, backup, restored)) {
+      assertThat(root.resolve("FORMAT"))
+          .hasContent("zinnia-data " + version + " " + CHAIN_ID.toHex());
+    }
+  }
+
   @Test
   void refusesOtherChainIdAndFormatVersion() throws IOException {
     openStore().close();
@@ -148,8 +172,8 @@ class FileChainStoreTest {
     Files.writeString(directory.resolve("FORMAT"), "zinnia-data 1 " + Digest.ZERO.toHex());
     assertThatThrownBy(() -> FileChainStore.open(directory, Digest.ZERO))
         .hasMessageContaining("another chain id");
-    Files.writeString(directory.resolve("FORMAT"), "zinnia-data 5");
-    assertThatThrownBy(this::openStore).hasMessageContaining("format version 5, expected 1 to 4");
+    Files.writeString(directory.resolve("FORMAT"), "zinnia-data 6");
+    assertThatThrownBy(this::openStore).hasMessageContaining("format version 6, expected 1 to 5");
     Files.delete(directory.resolve("FORMAT"));
     assertThatThrownBy(this::openStore).hasMessageContaining("no FORMAT file");
   }

@@ -213,8 +213,9 @@ public final class NodeSupervisor implements AutoCloseable {
     // This release can have replaced the later one, and would then start itself without end.
     if (!Files.isDirectory(directory) || Files.isSameFile(directory, Path.of(own.directory()))) {
       throw new ReleaseMismatchException(
-          "this is release %s, but the node has switched to release %s, which is no longer in %s. Start a release of that protocol version"
-              .formatted(own.release(), active.release(), active.directory()));
+          "this is release %s, but the node has switched to release %s, which is no longer in %s. Start a release of that protocol version. If the seats have never run that version, %s is damaged; delete that file"
+              .formatted(
+                  own.release(), active.release(), active.directory(), files.getActiveFile()));
     }
     return ChildProcess.launchProcess(program.createChildCommand(directory));
   }

@@ -17,9 +17,15 @@ public record DataDirectory(Path root) {
   /**
    * The version in the {@code FORMAT} file. Version 2 can have compact blocks, sequence files and
    * object references, which a reader of version 1 would take for damage. Version 3 can have blocks
-   * and snapshots of rule version 3, and version 4 those of rule version 4.
+   * and snapshots of rule version 3, and versions 4 and 5 those of the same rule version.
    */
-  private static final int DIRECTORY_VERSION = 4;
+  public static final int DIRECTORY_VERSION = 5;
+
+  /**
+   * The version until a replica opens the directory. A command of this release can then prepare it
+   * for a node that still runs release 0.4.0, which refuses a later version.
+   */
+  public static final int PREPARED_DIRECTORY_VERSION = 4;
 
   private static final int FIRST_DIRECTORY_VERSION = 1;
   private static final String FORMAT_NAME = "zinnia-data";
@@ -84,7 +90,7 @@ public record DataDirectory(Path root) {
       if (!Disk.listFiles(getLogDirectory(), ".*").isEmpty()) {
         throw new IOException("data directory " + root + " has a log but no FORMAT file");
       }
-      writeFormatFile(disk, chainId);
+      writeFormatFile(disk, chainId, PREPARED_DIRECTORY_VERSION);
     }
     Digest storedChainId = readChainId();
     if (!storedChainId.equals(chainId)) {
@@ -100,16 +106,16 @@ public record DataDirectory(Path root) {
     }
   }
 
-  public void writeFormatFile(Disk disk, Digest chainId) throws IOException {
-    String line = FORMAT_NAME + " " + DIRECTORY_VERSION + " " + chainId.toHex() + "\n";
+  public void writeFormatFile(Disk disk, Digest chainId, int version) throws IOException {
+    String line = FORMAT_NAME + " " + version + " " + chainId.toHex() + "\n";
     disk.replaceFile(
         getFormatFile(), output -> output.write(line.getBytes(StandardCharsets.US_ASCII)));
   }
 
   /** Call this before the first write. It needs free space. */
-  public void upgradeFormatFile(Disk disk) throws IOException {
-    if (readVersion() < DIRECTORY_VERSION) {
-      writeFormatFile(disk, readChainId());
+  public void upgradeFormatFile(Disk disk, int version) throws IOException {
+    if (readVersion() < version) {
+      writeFormatFile(disk, readChainId(), version);
     }
   }
 
