@@ -80,6 +80,8 @@ Below, ten busy origins give 80,000 entries to up to nine distant correct seats,
 
 If the faulty seats acknowledge to all instead, the chosen rule kept the leader in two runs, with waits of 1,225 and 1,450 ms.
 
+That case was run again for release 0.5.0, in the simulator, with four seeds and 2, 5 or 9 distant recipients. The leader stayed in all twelve runs, and the longest waits were 1,070 to 1,350 ms against the deadline of 1,500. So the quota was not lowered. It has not run on real processes.
+
 ## Small blocks under a backlog
 
 On 31 machines, a leader that was behind in its checks proposed 60 to 160 blocks a second. It ended a block at the first unchecked batch, and took that block for a full one. It now passes over that origin.

@@ -515,10 +515,10 @@ A reviewer who wrote none of them compared each with release 0.4.0.
 
 | Change | Verdict |
 |---|---|
-| `NameResolutionTest` | **Was narrower; corrected.** It had covered a new order without a reference, and its order had become an old one with a reference. It now has the former order, and a clock that stands at the creation time. |
+| `NameResolutionTest` | **Was narrower; corrected.** It had covered a new order without a reference, and its order had become an old one with a reference. It now has the former order, and a clock that stands at the creation time. It fails if the workers resolve the names. |
 | `AttackCheckTest` | As strict. Its sample comes from a shared factory, with the same assertion. |
 | `PromiseCheckerTest` | As strict in the report's text. Its new case for a replaying origin set no phase, and so pinned the weaker check. It now has the phase, and two cases that must fail. |
-| `ReplayAudit`, for admin entries that were rejected as done | The cause is real, and no transfer or rotation is exempt. **The exemption was wider than the rule,** since it also covered replays before version 5. The review limited it. |
+| `ReplayAudit`, for admin entries that were rejected as done | The cause is real, and no transfer or rotation is exempt. **The exemption was wider than the rule,** since it also covered replays before version 5. The review limited it. No scripted run had reached it; `ControlsAcrossForkTest.appliesARepeatedAdminEntryWhoseFirstAttemptLostItsNumber` does, and fails without it. |
 | `conflict_refuses_writes`, `AttackCheck` | **Were weaker; [corrected](bugs/checks-that-could-not-fail.md#the-testbed).** |
 
 The same reviewer changed [two tests that depended on timing](bugs/two-tests-depended-on-timing.md).

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Not explained.** One earlier run of a single cross-view fork was detected at once. That was in epoch 0, so it had another cause, and no record of it remains. In 200 simulated cross-view attacks, of which 183 forked, with up to 500 ms of jitter and pauses of up to 3 s, no honest replica froze early.
+
+Four runs of a cross-view fork on seven real replicas, with three busy cores, froze nobody early either. By reading, every call of a gateway passes the cut links, and the clients of one runtime present only their own receipts. One assumption remains: the adversary starts after 700 ms, and does not check that every process has cut its links by then. The promise check's early detections have a plain cause, since a quarter of its forks do not isolate the hosts.

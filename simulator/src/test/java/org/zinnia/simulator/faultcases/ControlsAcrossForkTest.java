@@ -16,6 +16,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.chain.StatementKind;
 import org.zinnia.protocol.committee.BankSet;
 import org.zinnia.protocol.entry.Batch;
+import org.zinnia.protocol.entry.Currency;
 import org.zinnia.protocol.entry.EntryContent;
 import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.GatewayLimits;
@@ -150,6 +151,37 @@ class ControlsAcrossForkTest {
             Outcome.REJECTED_NOT_AUTHORIZED,
             Outcome.REJECTED_INSUFFICIENT_FUNDS,
             Outcome.CANCELLED);
+  }
+
+  /** The only rejection that {@code DISPLACED_FAILURE_IS_NOT_PAID} lets a replay apply. */
+  @Test
+  void appliesARepeatedAdminEntryWhoseFirstAttemptLostItsNumber() {
+    startFork();
+    Host winner = simulation.getHost(0);
+    EntryContent repeat = createOpening(1, 900);
+    commitEntry(loser, createOpening(0, 900));
+    commitEntry(loser, repeat);
+    long height = commitEntry(winner, createOpening(0, 901));
+    simulation.runUntil(() -> simulation.getStatus(0).checkpointHeight() >= height, TIMEOUT_MILLIS);
+    assertThat(Entries.findReceipt(loser, repeat).outcome())
+        .isEqualTo(Outcome.REJECTED_ALREADY_EXISTS);
+
+    assertThat(simulation.finishRun()).isNotNull();
+
+    assertThat(Entries.findReceipt(winner, repeat).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  private static EntryContent createOpening(int sequence, int accountIndex) {
+    return new EntryContent(
+        Ids.createAdminId(0),
+        sequence,
+        new Operation.OpenAccount(Ids.createAccountId(0, accountIndex), Currency.parseCode("EUR")));
+  }
+
+  private long commitEntry(Host host, EntryContent content) {
+    Entries.submitEntries(host, List.of(Entries.signEntry(host, 0, content)));
+    simulation.runUntil(() -> Entries.findHeight(host, content) >= 0, TIMEOUT_MILLIS);
+    return Entries.findHeight(host, content);
   }
 
   /** Returns the number of batches that the loser has committed. */
