@@ -10,6 +10,7 @@ One machine cannot answer these, because it holds neither the processes nor the 
 4. Do memory and local disk stay flat for 30 minutes at 300,000 transfers a second?
 5. Does every feed become current after a fork at 300,000 a second?
 6. Do ten faulty replicas gain nothing over release 0.4.0?
+7. How long are the waits after a slow quorum and with slow disks, without the longer deadline for leaders and with the smaller quotas of a full batch pool?
 
 ## Method
 
@@ -24,6 +25,7 @@ Runs on 31 machines follow [the standard network test](../docs/performance.md#th
 | `ten-liars-peak` | `023fa37d` | 8 | 1.3; 3.3 | Passed |
 | A fork of ten minutes on 200 million accounts | `023fa37d` | 8 | 0.8; 2.3 | **One replica failed two** |
 | `growth-fork` with 90 s more load | `9467565a` | 8 | 0.6; 1.7 | Passed |
+| `growth-long`, with separate machines for the load | `638ed6e3` | 8 | 0.6; 1.1 | Passed |
 
 ## A thousand gateway processes
 
@@ -37,11 +39,22 @@ All 9.2 million transfers were saved. Writes resumed 7.7 s after the sides met, 
 
 ## Thirty minutes
 
-Four machines each ran a replica and a quarter of the load, and nine ran the object store. From the warm-up on, the hosts withheld 3 to 4.6 cores from two of them, and the load process took most of the rest. One replica fell over 2,000 blocks behind. It caught up at 970,000 entries a second once its host was quiet.
+The first run, at `8978abba`, failed after 25 minutes, because a lagging replica got too few blocks from the others. That limit was raised.
+
+In the second, four machines each ran a replica and a quarter of the load, and nine ran the object store. From the warm-up on, the hosts withheld 3 to 4.6 cores from two of them, and the load process took most of the rest. One replica fell over 2,000 blocks behind. It caught up at 970,000 entries a second once its host was quiet.
 
 Four seats need all four for finality, so the load processes held every transfer of those minutes. They then spent their time in the collector, and never cleared their backlog. One had 21 million events of its feeds in the testbed's recorder. The replicas stayed near 7 GB resident and 6 GB of local disk, at a fraction of the rate.
 
-**This run shows nothing about 30 minutes.** The next needs separate machines for the load.
+That run shows nothing about 30 minutes. In the next, four more machines of 8 cores ran the load, and **it passed every check**: 545 million transfers, at a p99 of 872 ms and a longest wait of 2.7 s.
+
+| Minutes | Resident size of the four replicas, GB | Local disk, GB |
+|---|---|---|
+| 0 to 10 | 6.1 to 9.4 | 0.1 to 10.3 |
+| 10 to 20 | 7.5 to 10.9 | 6.5 to 10.1 |
+| 20 to 30 | 7.5 to 10.9 | 6.0 to 10.2 |
+
+Each replica's highest resident size was the same in the last two periods. The disk rises and falls with the merges of the payment index. Only the block index grew, by 0.6 MB a minute.
+p99 was 586 to 758 ms in each of the first 23 minutes, and up to 1,352 in the last seven, while the hosts withheld more from one replica's machine. The run does not separate that from other causes.
 
 ## A long fork on a large state
 
