@@ -522,3 +522,9 @@ A reviewer who wrote none of them compared each with release 0.4.0.
 | `conflict_refuses_writes`, `AttackCheck` | **Were weaker; [corrected](bugs/checks-that-could-not-fail.md#the-testbed).** |
 
 The same reviewer changed [two tests that depended on timing](bugs/two-tests-depended-on-timing.md).
+
+## The feed's tests
+
+- `FeedRaceTest` has its former loads again. The three short catch-ups run for the whole 10 s of that rule, and the replica at which a feed must stay is five times slower. A new case keeps a feed there for 20 s if it gains on the log. The race against a near replica has both set-ups.
+- `EventFeedTest`: a feed now [waits for a second replica](reversal-confirmation.md) at a reversal without `current`. Three tests therefore have an honest one, and `FeedRelayTest` has one that answers. The two former expected failures assert that the feed throws while only the faulty replica answers, and that it never reports `REVERTED`, where they checked only the last disposition.
+- `GatewayServerTest` [no longer assumes a fast restart](bugs/feed-test-assumed-a-fast-restart.md).

@@ -70,4 +70,6 @@ The same block can also come under the certificate of another tip, and nothing s
 | While only the faulty replica answered | The feeds advanced. | They waited. |
 | With one honest replica too | | Both had every reversal after 2.8 s. |
 
+In a second variant no replica served feeds, so both built the reversals from their own receipts. Before, they reported 200 paid transfers as `REVERTED`. After, they waited for the honest replica's answers and reported none.
+
 **Tests.** `FeedDispositionTest`, and in `EventFeedTest`: `reportsNoFalseRepeatOfAReversalOnADisplacedBranch` and `reportsNoFalseReversalOfALostBranch`.

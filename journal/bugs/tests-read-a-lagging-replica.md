@@ -19,4 +19,4 @@
 
 - An instance of `BankFaultTest` exited once, with a `NoClassDefFoundError`. The build's `target` directories had been deleted during the run. The test now prints the log of an instance that has exited.
 - With 1,500 ms, the two honest replicas of `LaterEpochProofTest` each decided a successor alone. Five of its seven replicas are faulty, which is beyond the bound for one successor, so the test needed messages to arrive within a view's timeout. [It no longer does](two-tests-depended-on-timing.md).
-- With 1,500 ms, the feed of `GatewayServerTest` stayed at another replica, and an audit advanced its cursor. That is correct, and needs a restarted replica to lag for 20 s.
+- With 1,500 ms, the feed of `GatewayServerTest` stayed at another replica, and an audit advanced its cursor. That is correct, and [the test was wrong](feed-test-assumed-a-fast-restart.md).

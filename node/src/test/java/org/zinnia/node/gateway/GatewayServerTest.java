@@ -79,7 +79,7 @@ class GatewayServerTest {
   }
 
   @Test
-  void failsOverTheEventFeedAndAdvancesItsCursorOnlyAtTheOwnReplica() throws Exception {
+  void failsOverTheEventFeedAndHasOnlyTheOwnReplicaConfirmIt() throws Exception {
     try (var client = openClient(gateways.getGateway(0));
         var feed =
             new QueryClient(runtime, gateways.getGateway(1))
@@ -102,11 +102,17 @@ class GatewayServerTest {
       assertThat(supplied.deliveredHeight()).isGreaterThanOrEqualTo(height);
       assertThat(supplied.failoverReason()).startsWith("replica 1: ");
       cluster.startNode(1, Map.of(), NodeHooks.NONE);
+      // After a slow restart, the audit at replica 1 can end before the feed returns there.
       var later =
           Gateways.readBatches(
-              feed, read -> !read.isEmpty() && read.getLast().cursor().getHeight() >= height);
+              feed,
+              read ->
+                  !read.isEmpty()
+                      && read.getLast().cursor().getHeight() >= height
+                      && read.getLast().replicaBank() == 1);
       assertThat(Gateways.listAmounts(later)).isEmpty();
-      assertThat(later.getLast().replicaBank()).isEqualTo(1);
+      assertThat(later.getLast().cursor().getFeedState().getConfirmingBanksList())
+          .containsExactly(1);
       assertThat(later.getLast().failoverReason()).isNull();
     }
   }
