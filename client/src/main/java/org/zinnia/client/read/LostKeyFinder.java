@@ -10,9 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.ClientLoop;
@@ -49,14 +46,12 @@ public final class LostKeyFinder {
   /** How far the clock that dates an order may be ahead of block time. */
   private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
 
-  private static final long FAN_OUT_DELAY_MILLIS = 1_000;
-
   private final Caller caller;
   private final RuntimeCore runtime;
   private final ClientLoop loop;
   private final int gatewayId;
   private final PaymentFinder finder;
-  private final Supplier<List<Integer>> bankLister;
+  private final HedgedCalls calls;
   private final EpochRefresh epochRefresh;
 
   /** No order of an old release has a later creation time. */
@@ -76,7 +71,7 @@ public final class LostKeyFinder {
     loop = caller.getLoop();
     this.gatewayId = gatewayId;
     this.finder = finder;
-    this.bankLister = bankLister;
+    calls = new HedgedCalls(caller, bankLister);
     epochRefresh = new EpochRefresh(caller);
   }
 
@@ -94,7 +89,7 @@ public final class LostKeyFinder {
   /** Asks one replica for the upgrade block, so that no later order waits for a search. */
   public void prefetchUpgradeBlock() {
     if (runtime.getHistory().hasAllRecords()) {
-      requestUpgradeBlock(bankLister.get().getFirst(), /* acceptsCommitted= */ false);
+      requestUpgradeBlock(calls.bankLister().get().getFirst(), /* acceptsCommitted= */ false);
     }
   }
 
@@ -138,8 +133,10 @@ public final class LostKeyFinder {
 
   /** Returns whether the best replica claims that a quorum has just confirmed its chain. */
   public CompletableFuture<Boolean> checkReplicaIsCurrent() {
-    return requestBlockProof(
-            bankLister.get().getFirst(), Wire.GetBlockProofRequest.newBuilder().setHeight(1))
+    return calls
+        .requestBlockProof(
+            calls.bankLister().get().getFirst(),
+            Wire.GetBlockProofRequest.newBuilder().setHeight(1))
         .handle(
             (response, failure) ->
                 failure == null && !Staleness.isTipStale(response.getView(), runtime.getHistory()));
@@ -206,7 +203,8 @@ public final class LostKeyFinder {
     CompletableFuture<Boolean> upgradeProof =
         isUpgradeBlockProven || !runtime.getHistory().hasAllRecords()
             ? CompletableFuture.completedFuture(isUpgradeBlockProven)
-            : findFirstAnswer(bank -> requestUpgradeBlock(bank, /* acceptsCommitted= */ true))
+            : calls
+                .findFirstAnswer(bank -> requestUpgradeBlock(bank, /* acceptsCommitted= */ true))
                 .exceptionally(failure -> false);
     return upgradeProof
         .thenComposeAsync(
@@ -215,7 +213,8 @@ public final class LostKeyFinder {
         .thenComposeAsync(
             unused ->
                 earliestCreationMillis <= latestCreationMillis
-                    ? findFirstAnswer(this::requestOldGateways)
+                    ? calls
+                        .findFirstAnswer(this::requestOldGateways)
                         .thenApply(senderIds -> oldGatewayIds = senderIds)
                     : CompletableFuture.completedFuture(List.of()),
             loop);
@@ -223,7 +222,8 @@ public final class LostKeyFinder {
 
   /** Fails unless {@code bank} proves the upgrade block, so that another replica is asked. */
   private CompletableFuture<Boolean> requestUpgradeBlock(int bank, boolean acceptsCommitted) {
-    return requestBlockProof(
+    return calls
+        .requestBlockProof(
             bank, Wire.GetBlockProofRequest.newBuilder().setHeight(1).setSelectsUpgradeBlock(true))
         .thenApplyAsync(
             response -> {
@@ -307,7 +307,8 @@ public final class LostKeyFinder {
               List<RegistryProof.Gateway> gateways =
                   WireCodec.decodeValue(response.getRegistryProof(), RegistryProof::read)
                       .verifyGateways(checkpoint.statement().dataDigest(), gatewayId, history);
-              return requestFinalHeader(bank, checkpoint.statement().getHeight())
+              return calls
+                  .requestFinalHeader(bank, checkpoint.statement().getHeight())
                   .thenApply(
                       header -> {
                         InvalidDataException.require(
@@ -329,61 +330,6 @@ public final class LostKeyFinder {
         .filter(id -> Ids.getGatewayIndex(id) != 0)
         .sorted(Comparator.comparing(id -> id != gatewayId))
         .toList();
-  }
-
-  private CompletableFuture<Wire.GetBlockProofResponse> requestBlockProof(
-      int bank, Wire.GetBlockProofRequest.Builder request) {
-    return caller.callReplica(
-        bank,
-        GatewayServiceGrpc.getGetBlockProofMethod(),
-        request.setKnownEpoch(runtime.getHistory().getEpoch()).build(),
-        true,
-        Caller.CALL_TIMEOUT_MILLIS);
-  }
-
-  /** Verifies on a worker, because the proof can need omitted epoch records. */
-  private CompletableFuture<BlockHeader> requestFinalHeader(int bank, long height) {
-    return requestBlockProof(bank, Wire.GetBlockProofRequest.newBuilder().setHeight(height))
-        .thenApplyAsync(
-            response -> {
-              caller.acceptView(bank, response.getView());
-              BlockHeader header = HeaderReader.verifyFinalHeader(runtime, response, height);
-              if (header == null) {
-                throw new UnavailableException("the block at height " + height + " is not final");
-              }
-              return header;
-            },
-            runtime.getWorkers());
-  }
-
-  /** Asks the best replica, and all others once that has failed or is late. */
-  private <T> CompletableFuture<T> findFirstAnswer(Function<Integer, CompletableFuture<T>> call) {
-    List<Integer> banks = bankLister.get();
-    CompletableFuture<T> answer = new CompletableFuture<>();
-    CompletableFuture<Boolean> fanOutStart = new CompletableFuture<>();
-    AtomicInteger openCount = new AtomicInteger(banks.size());
-    Consumer<Integer> starter =
-        bank ->
-            call.apply(bank)
-                .whenCompleteAsync(
-                    (value, failure) -> {
-                      if (failure == null) {
-                        answer.complete(value);
-                      } else if (openCount.decrementAndGet() == 0) {
-                        answer.completeExceptionally(failure);
-                      }
-                      fanOutStart.complete(true);
-                    },
-                    loop);
-    starter.accept(banks.getFirst());
-    loop.scheduleAt(loop.getNowMillis() + FAN_OUT_DELAY_MILLIS, () -> fanOutStart.complete(true));
-    fanOutStart.thenRun(
-        () -> {
-          if (!answer.isDone()) {
-            banks.stream().skip(1).forEach(starter);
-          }
-        });
-    return answer;
   }
 
   /** {@code header} is of a block after the upgrade. */
