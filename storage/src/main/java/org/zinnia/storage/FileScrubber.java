@@ -292,6 +292,12 @@ public final class FileScrubber {
       if (scanner == null) {
         replaceLostSegment(segment, ids);
       }
+    } catch (IndexTable.CorruptTableException exception) {
+      if (scanner == null && !summaries.coversSegment(segment)) {
+        throw new IOException(
+            LogRecovery.describeDoubleLoss(segments, segment, exception), exception);
+      }
+      throw exception;
     }
   }
 

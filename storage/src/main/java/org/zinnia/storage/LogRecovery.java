@@ -13,6 +13,7 @@ import org.zinnia.protocol.chain.BlockId;
 import org.zinnia.protocol.codec.ByteReader;
 import org.zinnia.protocol.hash.Digest;
 import org.zinnia.protocol.hash.MerkleFrontier;
+import org.zinnia.storage.archive.ArchiveUnavailableException;
 import org.zinnia.storage.disk.DataDirectory;
 import org.zinnia.storage.disk.Disk;
 import org.zinnia.storage.index.BlockIndex;
@@ -88,9 +89,18 @@ final class LogRecovery {
 
   /** Applies the valid prefix of one segment, and returns the scanner that stopped after it. */
   SegmentScanner replaySegment(int segment, boolean isSealed, Digest chainId) throws IOException {
-    SegmentScanner scanner =
-        SegmentScanner.scanSegment(
-            files, segment, isSealed, record -> applyRecord(record, chainId));
+    SegmentScanner scanner;
+    try {
+      scanner =
+          SegmentScanner.scanSegment(
+              files, segment, isSealed, record -> applyRecord(record, chainId));
+    } catch (ArchiveUnavailableException exception) {
+      // The log is not cut here: with a wrong archive_url, every object appears lost.
+      throw exception.isObjectLost()
+          ? new ArchiveUnavailableException(
+              describeDoubleLoss(files, segment, exception), exception)
+          : exception;
+    }
     if (scanner.getSkippedBlockCount() > 0) {
       disk.getMetrics().corruptionCount.add(scanner.getSkippedBlockCount());
       LOGGER.error(
@@ -99,6 +109,12 @@ final class LogRecovery {
           scanner.getSkippedBlockCount());
     }
     return scanner;
+  }
+
+  /** Only a segment and its index have its commits and documents, which no peer can supply. */
+  static String describeDoubleLoss(SegmentFiles files, int segment, IOException cause) {
+    return "both %s and its index table are lost (%s); check archive_url and put the segment back, or else replace the data directory with 'zinnia backup restore' or 'zinnia node rejoin', as the runbook describes for a corrupt or lost disk"
+        .formatted(files.findPath(segment), cause.getMessage());
   }
 
   RecoveryReport createReport(SegmentScanner scanner) throws IOException {

@@ -36,6 +36,7 @@ import org.zinnia.storage.index.IndexTable;
 import org.zinnia.storage.index.SequenceFiles;
 import org.zinnia.storage.index.TableFiles;
 import org.zinnia.storage.log.SegmentFiles;
+import org.zinnia.testing.ExpectedFailure;
 
 /** Scrubs and backups of a log with a damaged object. */
 @Timeout(300)
@@ -97,6 +98,35 @@ class ObjectScrubTest {
     try (var store = openStore()) {
       assertChain(store, TIP_HEIGHT);
     }
+  }
+
+  @Test
+  @ExpectedFailure("and its index table are lost")
+  void startsAfterTheLossOfAnObjectAndOfItsIndexTable() throws IOException {
+    archiveSegments(1);
+    getVersions(SEGMENT_NAME).clear();
+    deleteDirectory(data.resolve("index"));
+
+    try (var store = openStore()) {
+      assertThat(store.getCommittedTip()).isNotNull();
+    }
+  }
+
+  @Test
+  void namesTheRemedyForALostObjectWhoseIndexTableIsCorrupt() throws IOException {
+    archiveSegments(1);
+    getVersions(SEGMENT_NAME).clear();
+    try (var store = openStore()) {
+      var check = store.createScrubber().listChecks().get("log/" + SEGMENT_NAME);
+      for (Path table : TableFiles.listTables(data.resolve("index"))) {
+        TestData.flipBit(table, 0);
+      }
+
+      assertThatThrownBy(check::run).hasMessageContainingAll(SEGMENT_NAME, "zinnia node rejoin");
+    }
+
+    deleteDirectory(data.resolve("index"));
+    assertThatThrownBy(this::openStore).hasMessageContainingAll(SEGMENT_NAME, "zinnia node rejoin");
   }
 
   @Test

@@ -23,6 +23,11 @@ public class ArchiveUnavailableException extends IOException {
     super(cause.getMessage(), cause);
   }
 
+  /** Has the kind of {@code original}. */
+  public ArchiveUnavailableException(String message, ArchiveUnavailableException original) {
+    super(message, original.getCause());
+  }
+
   /** Returns whether the store has answered, but not with the object's content. */
   public boolean isObjectLost() {
     return getCause() instanceof ObjectStore.MissingObjectException;
