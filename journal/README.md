@@ -75,6 +75,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Format versions](format-versions.md) | A format gets a new version only where an old reader would misjudge it. | Describes 0.2.0; see [the formats](../docs/formats.md) |
 | [Slow disks](slow-disks.md) | Background writes use the time that the log leaves, and votes follow block by block. | Holds |
 | [Heap budget](heap-budget.md) | Weighted shares of what the state leaves. Balances beyond the budget go to mapped files. | Holds |
+| [Heap reserve](heap-reserve.md) | Soft references detect an exhausted heap, and the node pauses. | Holds |
 | [A memory limit for the payment index](index-memory-limit.md) | Filters fold to fit a limit that comes from the machine, and a shortage costs disk reads. | Holds |
 
 ### Network and processor
@@ -112,6 +113,8 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Event feed](event-feed.md) | The cursor holds its block's proof, and a keyed sum detects omissions. | Holds |
 | [Feed confirmation](feed-confirmation.md) | The audit is separate from the choice of replica, and its progress is in the cursor. | Holds |
 | [Confirming a reversal's disposition](reversal-confirmation.md) | An absent receipt needs the own replica or `f + 1` others before a feed delivers it. | Holds |
+| [Omitted events and the order of execution](omitted-events-and-order.md) | Ending these two limits needs new features. | Holds |
+| [An order's identity](order-identity.md) | One piece of code decides which entry is an order's, after its key is used again. | Holds |
 | [Feeds at 300,000 a second](feed-throughput.md) | Serve the executed block under a multiproof, and move only to a replica that is ahead. | Holds |
 | [HTTP gateway](http-gateway.md) | Only a settled result is 200. One Netty server bounds memory by connections and a budget. | Holds |
 | [Files and relays at high rates](client-throughput.md) | Concurrent lookups, and one batch of statements for each transaction. | Holds |
