@@ -22,10 +22,11 @@ class TransferFindTest {
   private static final String FIND = "transfer find " + REFERENCE;
   private static final String RANGE = " --from 2020-01-01";
 
+  @TempDir Path directory;
   private TestConsortium banks;
 
   @BeforeEach
-  void startChain(@TempDir Path directory) throws IOException {
+  void startChain() throws IOException {
     banks = new TestConsortium(directory);
     banks.startChain();
   }
@@ -53,6 +54,18 @@ class TransferFindTest {
     for (String options : List.of(CALLER, RANGE + CALLER)) {
       banks.assertError(3, FIND + options, "is unknown or revoked");
     }
+  }
+
+  @Test
+  void saysThatAReferencePaysOnceOnlyWithinTheRetention() {
+    long height = banks.runJson(1, createSubmitCommand("first", 9_900)).get("height").asLong();
+    TestConsortium.waitUntil(
+        () -> banks.streamSigningNodes(0).allMatch(status -> status.checkpointHeight() >= height));
+
+    CommandRun run = CommandRun.execute(directory, FIND + RANGE + CALLER);
+
+    assertThat(run.exitCode()).as("%s", run).isOne();
+    assertThat(run.errorOutput()).contains("only within the retention");
   }
 
   /** The list of all banks' payments would need current replicas. */

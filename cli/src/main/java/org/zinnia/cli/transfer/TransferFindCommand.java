@@ -258,7 +258,7 @@ final class TransferFindCommand extends BaseCommand {
     }
     printProgress(
         payments.isEmpty()
-            ? "Another attempt can be outside the range or still execute. The ledger pays a reference once, so keep it if you pay again."
+            ? "Another attempt can be outside the range or still execute. Before you pay again, search from the first attempt until now, with --from alone. Keep the reference, but the ledger refuses its second payment only within the retention."
             : ResultCommand.NOT_FINAL_ADVICE);
     return payments.isEmpty() ? ExitCodes.INVALID : ExitCodes.UNAVAILABLE;
   }

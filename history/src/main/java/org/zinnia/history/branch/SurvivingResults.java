@@ -109,13 +109,18 @@ public final class SurvivingResults {
 
   private ResultReader.@Nullable Result selectOrderResult(
       ResultReader.@Nullable Result result, BlockHeader displaced) {
-    return result == null
-            || isBounded
-            || result.getHeader().epoch() <= epoch
-            || !result.getHeader().isAfterExpiry(displaced.timestampMillis())
-            || result.getKey().id().isSequence()
-        ? result
-        : null;
+    return result == null || isBounded || !isOfLaterOrder(result, displaced, epoch) ? result : null;
+  }
+
+  /**
+   * Returns whether {@code result} executed after the change of {@code epoch}, and after the orders
+   * of the block that it displaced had expired.
+   */
+  public static boolean isOfLaterOrder(
+      ResultReader.Result result, BlockHeader displaced, int epoch) {
+    return result.getHeader().epoch() > epoch
+        && result.getHeader().isAfterExpiry(displaced.timestampMillis())
+        && !result.getKey().id().isSequence();
   }
 
   /** A block with a higher horizon can have the second use of an id. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.OrderTooOldException;
 import org.zinnia.client.Submission;
+import org.zinnia.client.grpc.Wire;
 import org.zinnia.consensus.api.PaymentWindow;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.committee.BankSet;
@@ -124,6 +125,26 @@ class RetentionTest {
 
     assertThat(listReplayOutcomes(script, PAYMENT)).isEmpty();
     assertPaidAmount(script, 10);
+  }
+
+  @Test
+  void givesALaterUseOfAnIdNoDispositionOfTheFirst() {
+    TwinFork fork = TwinFork.startFork(script);
+    Entries.saveEntry(script, TwinFork.DISPLACED, PAYMENT);
+    fork.recoverCluster();
+    Host host = script.getHost(0);
+    script.runUntil(
+        () ->
+            LibraryClients.getTransfer(host, PAYMENT).getDisposition()
+                == Wire.Disposition.DISPOSITION_REPLAYED);
+    forgetHeight(script.getHeight(0));
+
+    EntryContent later = createPayment(FIRST_GATEWAY, "a", 5, 8);
+    assertThat(executeEntry(script, 0, later)).isEqualTo(Outcome.APPLIED);
+
+    Wire.GetTransferResponse response = LibraryClients.getTransfer(host, later);
+    assertThat(response.getOutcome()).isEqualTo(Wire.Outcome.OUTCOME_APPLIED);
+    assertThat(response.getDisposition()).isEqualTo(Wire.Disposition.DISPOSITION_UNSPECIFIED);
   }
 
   @Test

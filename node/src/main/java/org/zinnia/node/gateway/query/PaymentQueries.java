@@ -8,6 +8,7 @@ import org.zinnia.history.branch.BranchListing;
 import org.zinnia.history.branch.BranchReader;
 import org.zinnia.history.branch.BranchRegistry;
 import org.zinnia.history.branch.DisplacedEntry;
+import org.zinnia.history.branch.SurvivingResults;
 import org.zinnia.history.receipt.ChainReader;
 import org.zinnia.history.receipt.ResultReader;
 import org.zinnia.ledger.api.DataUnavailableException;
@@ -121,8 +122,11 @@ public record PaymentQueries(
           branch.getBranch().getForkHeight() < result.getHeader().height()
               ? branch.findResult(key)
               : null;
-      if (previous != null && response.getDisposition() != Wire.Disposition.DISPOSITION_REVERTED) {
-        DisplacedEntry entry = new DisplacedEntry(branch.getBranch().getEpoch(), previous, result);
+      int epoch = branch.getBranch().getEpoch();
+      if (previous != null
+          && !SurvivingResults.isOfLaterOrder(result, previous.getHeader(), epoch)
+          && response.getDisposition() != Wire.Disposition.DISPOSITION_REVERTED) {
+        DisplacedEntry entry = new DisplacedEntry(epoch, previous, result);
         response
             .setDisposition(WireCodec.encodeDisposition(entry.getDisposition()))
             .setPreviousOutcome(WireCodec.encodeOutcome(previous.getOutcome()));
