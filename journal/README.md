@@ -50,6 +50,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Payment id rules](payment-id-rules.md) | The ledger executes each id, and pays each reference, once within a retention. | Holds |
 | [Creation times](order-creation-times.md) | A group signs its orders' minute, and no mark of the horizon falls with block time. | Holds |
 | [Payment index](payment-index.md) | Each replica derives the index: three levels of runs, with Bloom filters: a shared one for the small runs, interleaved ones for the large. | Holds |
+| [The index after crashes and over time](index-crashes-and-growth.md) | Tests of deferred writes under power losses, and of what grows. | Holds |
 | [Latency after payment ids](payment-id-latency.md) | The index reuses the arrays of its saved tables, which had caused full collections. | Holds |
 | [Run digests](run-digest-needs-a-quorum.md) | A replica takes a run of the index only if a quorum of other seats name it. | Holds |
 | [Key table and replay lookups](key-table-and-replay-lookups.md) | A replica keeps the keys of all uncommitted blocks, and workers look replay blocks up. | Holds |
