@@ -20,3 +20,9 @@
 **On real processes,** the five requests of case 1 gave `APPLIED` before and `TOO_OLD` after.
 
 **Cost.** A message without a time zone that needed `--created-at` needs it in its repeats too. Without it, the repeat was `ACSC`, and is now `PDNG` with `TOO_OLD`. `RetentionTest.asksForTheCreationTimeOfAMessageThatIsTooOldOnlyInSomeTimeZones` now expects both.
+
+## What a test of the fix found
+
+An independent test on real processes found that the cancel of an expired order cancelled a new order with its key, if both were open in one client. The client applied a cancel to every submission with the id. It now spares those that were created over five minutes later. The test is `ReusedKeyTest.cancelsNoLaterOrderWithTheCancelOfAnExpiredOne`.
+
+**Cost.** A cancel that states a time over five minutes too early waits behind the open order in its client, and then gets that order's result.

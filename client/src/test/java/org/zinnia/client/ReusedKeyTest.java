@@ -201,6 +201,26 @@ class ReusedKeyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancelsNoLaterOrderWithTheCancelOfAnExpiredOne(boolean isCancelFirst) {
+    forgetPaymentAtHonestReplicas();
+    cluster.replicas.getFirst().chain = cluster.chain;
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 6; minute++) {
+        process.runFor(60_000);
+      }
+      GatewayClient client = process.openClient();
+
+      Submission earlyCancel = isCancelFirst ? client.cancel("payroll", Instant.EPOCH) : null;
+      Submission later = client.submit("payroll", createTransfer(7), process.getNow());
+      Submission cancel = isCancelFirst ? earlyCancel : client.cancel("payroll", Instant.EPOCH);
+
+      assertThat(process.awaitFinal(later).receipt().outcome()).isEqualTo(Outcome.APPLIED);
+      process.awaitFailure(cancel, OrderTooOldException.class);
+    }
+  }
+
   @Test
   void comparesADuplicateWithNoLaterPaymentOfItsReference() {
     UUID reference = new UUID(1, 2);

@@ -85,13 +85,13 @@ final class SubmissionRegistry {
     return submission;
   }
 
-  /** Cancels the id, so this applies to every open submission that has it. */
+  /** Cancels the id, so this applies to every open submission that has it, except a later order. */
   synchronized void requestCancel(TrackedSubmission submission) {
     submission.requestCancel();
     TrackedSubmission first = submission.hasId() ? firstById.get(submission.getId()) : null;
     if (first != null) {
       for (TrackedSubmission next = first; next != null; next = next.nextWithId) {
-        next.requestCancel();
+        next.inheritCancel(submission);
       }
       recordChange(first);
     }
@@ -120,13 +120,11 @@ final class SubmissionRegistry {
       recordChange(submission);
       return;
     }
-    while (last.nextWithId != null) {
-      last = last.nextWithId;
+    for (TrackedSubmission next = last; next != null; next = next.nextWithId) {
+      submission.inheritCancel(next);
+      last = next;
     }
     last.nextWithId = submission;
-    if (last.isCancelRequested()) {
-      submission.requestCancel();
-    }
   }
 
   /** {@code submission} must be the first with its id. The next one starts. */

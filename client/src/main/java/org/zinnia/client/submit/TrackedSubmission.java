@@ -262,6 +262,16 @@ final class TrackedSubmission implements Submission {
     isCancelRequested = true;
   }
 
+  /** Applies a cancel of {@code other}, which has its id, unless this can be a later order. */
+  void inheritCancel(TrackedSubmission other) {
+    boolean isLaterOrder =
+        createdMillis > other.createdMillis
+            && KeyReuse.canBeDistinctOrders(createdMillis, other.createdMillis);
+    if (other.isCancelRequested && !isLaterOrder) {
+      requestCancel();
+    }
+  }
+
   /** Returns what must be signed for it now. */
   Operation getOutgoingOperation() {
     return isCancelRequested ? CANCEL : operation;
