@@ -7,6 +7,7 @@ import static org.zinnia.cli.PayingBank.REFERENCE;
 import static org.zinnia.cli.PayingBank.XML;
 import static org.zinnia.cli.TestConsortium.GENESIS;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -236,6 +237,70 @@ class RetentionTest {
                   .getField("height"))
           .isEqualTo(Long.toString(height));
     }
+  }
+
+  /** The second case is a repeat that has expired in every time zone. */
+  @ParameterizedTest
+  @CsvSource({"12, 1, Add --created-at", "40, 3, may be paid"})
+  void givesAMessageWithoutATimeZoneNoForgottenEntry(
+      int ageHours, int expectedExitCode, String expectedMessage) throws IOException {
+    Instant paidAt = Instant.now().minus(Duration.ofHours(ageHours));
+    banks.setClocks(paidAt);
+    banks.createDraft(RETENTION);
+    banks.startChainFromDraft();
+    bank.writeMessage(
+        PayingBank.createMessageWithOneUetr("FIRST")
+            .replaceFirst(
+                "<CreDtTm>[^<]*", "<CreDtTm>" + LocalDateTime.ofInstant(paidAt, ZoneOffset.UTC)));
+    banks.runJson(0, "transfer submit" + XML + CALLER);
+    banks.runJson(0, "transfer submit" + XML + CALLER);
+    Instant laterTime = paidAt.plus(Duration.ofHours(ageHours - 11));
+    FallenBlockTimeTest.advanceClocks(banks, laterTime);
+    forgetPayments(banks, laterTime);
+
+    CommandRun run = CommandRun.execute(directory, "transfer submit" + XML + CALLER);
+
+    assertThat(run.exitCode()).as("%s", run).isEqualTo(expectedExitCode);
+    assertThat(run.errorOutput()).contains(expectedMessage);
+    banks.runJson(0, "transfer submit" + XML + " --created-at " + paidAt + CALLER);
+    bank.assertBalance(750);
+  }
+
+  @Test
+  void givesThePayeeNoLaterPaymentForAnExpiredOrder() throws IOException {
+    Instant createdAt = Instant.now().minus(Duration.ofHours(12));
+    banks.setClocks(createdAt);
+    banks.createDraft(RETENTION);
+    banks.startChainFromDraft();
+    String key = " --idempotency-key order --created-at ";
+    banks.runJson(0, "transfer cancel" + key + createdAt + CALLER);
+    forgetPayments(banks, createdAt);
+    Instant now = Instant.now();
+    FallenBlockTimeTest.advanceClocks(banks, now);
+    banks.runJson(0, SUBMIT + key + now);
+    String get = "transfer get --sender 0:1 --gateway 1:1 --key @bank1/gateway.key" + GENESIS + key;
+
+    assertThat(banks.runJson(3, get + createdAt).get("reason").asString()).isEqualTo("TOO_OLD");
+    banks.runJson(0, get + now);
+  }
+
+  @Test
+  void usesItsWholeTimeoutToCancelSeveralOldKeysInAnOutage() throws IOException {
+    banks.startChain();
+    for (int index = 1; index < TestConsortium.BANK_COUNT; index++) {
+      banks.stopNode("bank" + index);
+    }
+    Stopwatch stopwatch = Stopwatch.createStarted();
+
+    CommandRun run =
+        CommandRun.execute(
+            directory,
+            "transfer cancel --idempotency-key first --idempotency-key second --timeout 10 --created-at "
+                + Instant.now().minus(Duration.ofMinutes(10))
+                + CALLER);
+
+    assertThat(run.exitCode()).as("%s", run).isEqualTo(3);
+    assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(10));
   }
 
   private void writeReturn(String messageId, Instant createdAt) throws IOException {

@@ -219,8 +219,7 @@ record BulkRoute(LogAccess log, @Nullable Path settlementAccountsFile) {
     if (content.message != null) {
       run.checkSettlementDate(content.message.creationTime());
       if (!hasStatedTime) {
-        run.checkMessageTime(
-            content.message.creationTime(), log.paymentQueries(), "the parameter created_at");
+        run.checkMessageTime(content.message.creationTime(), lookups, "the parameter created_at");
       }
     }
     run.checkNewOrders(lookups, log.accounts());

@@ -59,6 +59,18 @@ public record PaymentLookups(
         keys, /* requiresFinal= */ false, chunk -> queries.findOrders(chunk, creationTimes));
   }
 
+  /** Returns whether the ledger may have forgotten the orders of {@code createdAt}. */
+  public boolean isExpired(Instant createdAt) throws InterruptedException {
+    return lookUpChunk(
+            List.of(createdAt),
+            /* requiresFinal= */ false,
+            _ ->
+                List.of(
+                    new PaymentLookup(List.of(), 0, LedgerHorizon.isExpired(queries, createdAt))))
+        .getFirst()
+        .isTooOld();
+  }
+
   /** Like {@link #findOrders}, but waits until each result is final. */
   List<PaymentLookup> findFinalOrders(List<String> keys, Instant createdAt)
       throws InterruptedException {

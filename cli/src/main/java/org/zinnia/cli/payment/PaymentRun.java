@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -30,9 +32,11 @@ import org.zinnia.client.QueryClient;
 import org.zinnia.client.Submission;
 import org.zinnia.client.SubmissionResult;
 import org.zinnia.client.UnavailableException;
+import org.zinnia.client.read.KeyReuse;
 import org.zinnia.client.read.LostKeyFinder;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.EntryId;
 import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Operation;
@@ -83,8 +87,31 @@ public final class PaymentRun {
       isClosed = earlierReceipt != null && earlierReceipt.blockProof().isFinal();
     }
 
+    static Row createTooOld(Payment payment, Instant createdAt) {
+      Row row = new Row(payment, createdAt, null, false);
+      row.isTooOld = true;
+      return row;
+    }
+
     boolean isKeyUnused() {
       return earlierReceipt == null && !isTooOld;
+    }
+
+    boolean canHaveEarlierEntry(Instant orderTime) {
+      return earlierReceipt != null
+          && isClosed
+          && earlierReceipt.content().id().equals(EntryId.fromKey(payment.idempotencyKey()))
+          && KeyReuse.classifyReceipt(earlierReceipt, orderTime.toEpochMilli())
+              == KeyReuse.Use.POSSIBLY_EARLIER;
+    }
+
+    long getEarlierHeight() {
+      return Objects.requireNonNull(earlierReceipt).blockProof().header().height();
+    }
+
+    boolean isEntryOf(PaymentLookup lookup) {
+      Receipt receipt = lookup.receipt();
+      return receipt != null && receipt.blockProof().header().height() == getEarlierHeight();
     }
   }
 
@@ -128,8 +155,7 @@ public final class PaymentRun {
       Receipt formerReceipt =
           payment.getFormerKey() == null ? null : formerResults.next().receipt();
       if (results.get(rows.size()).isTooOld()) {
-        rows.add(new Row(payment, orderTime, null, false));
-        rows.getLast().isTooOld = true;
+        rows.add(Row.createTooOld(payment, orderTime));
         continue;
       }
       if (formerReceipt != null && !isOfFormerRelease(formerReceipt, isUpgradedChain)) {
@@ -301,14 +327,19 @@ public final class PaymentRun {
 
   /**
    * Throws if a message without a stated creation time would be too old only in some time zones.
+   * Otherwise a row is too old if the time zone decides whether its entry is that of an earlier
+   * order.
    *
    * @param optionName the way to state that time
    */
-  public void checkMessageTime(MessageTime time, QueryClient queries, String optionName) {
-    if (time.isExact() || rows.stream().noneMatch(Row::isKeyUnused)) {
+  public void checkMessageTime(MessageTime time, PaymentLookups lookups, String optionName)
+      throws InterruptedException {
+    if (time.isExact()
+        || (!withholdForgottenEntries(time.latest(), lookups)
+            && rows.stream().noneMatch(Row::isKeyUnused))) {
       return;
     }
-    Horizon horizon = LedgerHorizon.fetchHorizon(queries);
+    Horizon horizon = LedgerHorizon.fetchHorizon(lookups.queries());
     Instant expiry = Instant.ofEpochMilli(horizon.expiryMillis());
     InvalidDataException.require(
         horizon.height() == 0 || !time.isUndecided(expiry),
@@ -317,6 +348,35 @@ public final class PaymentRun {
         time.latest(),
         expiry,
         optionName);
+  }
+
+  /**
+   * Marks the rows as too old whose entry an order of {@code latestTime} would not get, because the
+   * ledger has forgotten it. Returns whether there are any.
+   */
+  private boolean withholdForgottenEntries(Instant latestTime, PaymentLookups lookups)
+      throws InterruptedException {
+    List<Integer> indexes =
+        IntStream.range(0, rows.size())
+            .filter(index -> rows.get(index).canHaveEarlierEntry(latestTime))
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> rows.get(index).getEarlierHeight()))
+            .toList();
+    List<String> keys = Lists.transform(indexes, index -> rows.get(index).payment.idempotencyKey());
+    // The ledger forgets in the order of heights, so the first entry stands for all.
+    if (indexes.isEmpty()
+        || rows.get(indexes.getFirst())
+            .isEntryOf(lookups.findRetainedEntries(keys.subList(0, 1)).getFirst())) {
+      return false;
+    }
+    Iterator<PaymentLookup> retained = lookups.findRetainedEntries(keys).iterator();
+    for (int index : indexes) {
+      Row row = rows.get(index);
+      if (!row.isEntryOf(retained.next())) {
+        rows.set(index, Row.createTooOld(row.payment, row.createdAt));
+      }
+    }
+    return true;
   }
 
   /**

@@ -73,7 +73,7 @@ record PaymentFileRun(
       if (content.message() != null) {
         run.checkSettlementDate(content.message().creationTime());
         if (statedTime == null) {
-          run.checkMessageTime(content.message().creationTime(), queries, "--created-at");
+          run.checkMessageTime(content.message().creationTime(), lookups, "--created-at");
         }
       }
       switch (action) {
@@ -161,7 +161,7 @@ record PaymentFileRun(
             first.payment().id(),
             content.createdAt(),
             lacksTimeZone
-                ? "If the message was first submitted with --created-at, repeat it with that time. "
+                ? "The message has no time zone. If it was first submitted with --created-at, repeat it with that time, and otherwise with the time of its first submission. "
                 : "",
             ResultCommand.TOO_OLD_ADVICE);
   }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
 import org.zinnia.cli.base.FieldTable;
-import org.zinnia.cli.payment.LedgerHorizon;
+import org.zinnia.cli.payment.PaymentLookups;
 import org.zinnia.client.ClientRuntime;
 import org.zinnia.client.GatewayClient;
 import org.zinnia.client.Submission;
@@ -56,8 +56,11 @@ final class TransferCancelCommand extends OrderCommand {
         GatewayClient client = openClient(runtime, keys.getFirst())) {
       // A forgotten entry of that time can precede a newer order with its key.
       if (keys.size() > 1
-          && LedgerHorizon.isExpired(
-              caller.withAllReplicas().createQueryClient(runtime), createdAt)) {
+          && new PaymentLookups(
+                  caller.withAllReplicas().createQueryClient(runtime),
+                  wait.getTimeout(),
+                  this::printProgress)
+              .isExpired(createdAt)) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
             "nothing was cancelled, because the ledger may have forgotten the orders of --created-at %s; cancel each key alone, with its own creation time"

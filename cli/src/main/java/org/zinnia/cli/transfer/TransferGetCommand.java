@@ -2,7 +2,6 @@ package org.zinnia.cli.transfer;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.cli.base.CommandException;
 import org.zinnia.cli.base.ExitCodes;
@@ -147,10 +146,9 @@ final class TransferGetCommand extends ResultCommand {
               new SubmissionResult(reading.receipt(), null, null), false, reading.response());
     }
     if (key.getBank() != Ids.getGatewayBank(caller.getGatewayId())) {
-      return new Reading(
-          queries.findReceivedPayments(key.getBank(), List.of(key.id())).getFirst().getResult(),
-          false,
-          null);
+      PaymentLookup credit =
+          OrderLookups.findReceivedOrder(queries, key.getBank(), key.id(), createdAt);
+      return new Reading(credit.getResult(), credit.isTooOld(), null);
     }
     PaymentLookup lookup = OrderLookups.findOrder(queries, key.id(), createdAt);
     Receipt receipt = lookup.receipt();
