@@ -25,4 +25,6 @@
 
 An independent test on real processes found that the cancel of an expired order cancelled a new order with its key, if both were open in one client. The client applied a cancel to every submission with the id. It now spares those that were created over five minutes later. The test is `ReusedKeyTest.cancelsNoLaterOrderWithTheCancelOfAnExpiredOne`.
 
-**Cost.** A cancel that states a time over five minutes too early waits behind the open order in its client, and then gets that order's result.
+That fix caused a regression, which the same test found: a cancel that stated a time over five minutes too early waited behind the open order, so a suspended bank could not cancel it. The client now spares the later order only if its horizon has expired the cancel. The test is `ReusedKeyTest.cancelsAnOpenOrderWithAnEarlierTimeThatHasNotExpired`.
+
+**Cost.** Such a cancel waits up to 250 ms longer, and for a replica's first response.

@@ -363,7 +363,7 @@ public final class QueryClient {
 
   /**
    * Presents {@code receipt} to every replica as evidence. Returns null if none accounts for it
-   * yet.
+   * yet, or if fewer than {@code f + 1} agree on a disposition that has no proof.
    */
   public @Nullable ReceiptStatus submitReceipt(Receipt receipt) {
     return evidence.submitReceipt(receipt);

@@ -3,6 +3,7 @@ package org.zinnia.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,5 +34,19 @@ class PresentedReceiptTest {
     var status = new QueryClient(cluster.runtime, null).submitReceipt(displaced);
 
     assertThat(EventId.of(status.reversal().current())).isEqualTo(EventId.of(replayed));
+  }
+
+  @Test
+  void takesNoSingleReplicasWordForAReversal() {
+    EntryContent content = MockChain.createContent(0, MockChain.createTransfer(7));
+    Receipt displaced = cluster.chain.executeEntry(content);
+    cluster.chain.recoverFromFork(0);
+    QueryClient queries = new QueryClient(cluster.runtime, null);
+    assertThat(queries.submitReceipt(displaced).reversal().current()).isNull();
+    cluster.chain.executeEntry(content);
+    cluster.replicas.get(2).withholdsReceipts = true;
+    cluster.replicas.get(3).server.shutdownNow();
+
+    assertThat(queries.submitReceipt(displaced)).isNull();
   }
 }

@@ -222,6 +222,23 @@ class ReusedKeyTest {
   }
 
   @Test
+  void cancelsAnOpenOrderWithAnEarlierTimeThatHasNotExpired() {
+    cluster.replicas.forEach(replica -> replica.isBankSuspended = true);
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 6; minute++) {
+        process.runFor(60_000);
+      }
+      GatewayClient client = process.openClient();
+      Submission order = client.submit("payroll", createTransfer(7), process.getNow());
+
+      Submission cancel = client.cancel("payroll", Instant.EPOCH);
+
+      assertThat(process.awaitFinal(cancel).receipt().outcome()).isEqualTo(Outcome.CANCELLED);
+      assertThat(process.awaitFinal(order).receipt().outcome()).isEqualTo(Outcome.CANCELLED);
+    }
+  }
+
+  @Test
   void comparesADuplicateWithNoLaterPaymentOfItsReference() {
     UUID reference = new UUID(1, 2);
     cluster.chain.executeEntry(createContent("first", createTransfer(5, reference)));

@@ -71,9 +71,9 @@ public final class ReversalConfirmation {
     preferredBanks = banks.subList(0, Math.min(banks.size(), requiredCount + 1));
   }
 
-  /** Returns how many other banks' replicas replace the own one: several, and one is honest. */
+  /** Returns how many other banks' replicas replace the own one. */
   public static int countRequiredReplicas(EpochHistory history) {
-    return Math.max(1, Thresholds.getFaultBound(history.getCommittee().getSize())) + 1;
+    return Thresholds.getConfirmationCount(history.getCommittee().getSize());
   }
 
   /** Returns whether a newer epoch is known, whose seats and receipts need a new instance. */

@@ -19,6 +19,7 @@ import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.crypto.PublicKey;
 import org.zinnia.protocol.epoch.BlockVerdict;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -93,7 +94,8 @@ public final class EvidenceExchange {
     List<ReversalProof> reversals =
         statuses.stream().map(ReceiptStatus::reversal).filter(Objects::nonNull).toList();
     if (!reversals.isEmpty()) {
-      return new ReceiptStatus(null, selectReversal(reversals));
+      ReversalProof reversal = selectReversal(reversals);
+      return reversal == null ? null : new ReceiptStatus(null, reversal);
     }
     return statuses.stream()
         .max(
@@ -104,14 +106,26 @@ public final class EvidenceExchange {
         .orElse(null);
   }
 
-  /** Returns one that proves its disposition, or else the claim that most replicas make. */
-  private ReversalProof selectReversal(List<ReversalProof> reversals) {
+  /**
+   * Returns one that proves its disposition, or else the claim that most replicas make. Returns
+   * null if all of those can be faulty, unless the caller has chosen a single replica.
+   */
+  private @Nullable ReversalProof selectReversal(List<ReversalProof> reversals) {
     EpochHistory history = runtime.getHistory();
     List<Optional<EventId>> claims = reversals.stream().map(EvidenceExchange::getClaim).toList();
-    return Collections.max(
-        reversals,
-        Comparator.comparing((ReversalProof reversal) -> reversal.isDispositionProven(history))
-            .thenComparingInt(reversal -> Collections.frequency(claims, getClaim(reversal))));
+    ReversalProof selected =
+        Collections.max(
+            reversals,
+            Comparator.comparing((ReversalProof reversal) -> reversal.isDispositionProven(history))
+                .thenComparingInt(reversal -> Collections.frequency(claims, getClaim(reversal))));
+    int requiredCount =
+        Math.min(
+            router.listBanks().size(),
+            Thresholds.getConfirmationCount(history.getCommittee().getSize()));
+    return selected.isDispositionProven(history)
+            || Collections.frequency(claims, getClaim(selected)) >= requiredCount
+        ? selected
+        : null;
   }
 
   private static Optional<EventId> getClaim(ReversalProof reversal) {

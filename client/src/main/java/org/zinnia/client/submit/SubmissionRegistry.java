@@ -4,14 +4,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.entry.EntryId;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.receipt.Receipt;
 
 /**
@@ -32,6 +36,9 @@ final class SubmissionRegistry {
   private final Set<TrackedSubmission> unindexed = new HashSet<>();
 
   private final Map<Receipt, TrackedSubmission> watchesByReceipt = new HashMap<>();
+
+  /** The ids with a cancel that applies to a later submission unless it has expired. */
+  private final Set<EntryId> undecidedIds = new LinkedHashSet<>();
 
   /** Those that have become the first of their id, or are cancelled, and the loop has not seen. */
   private List<TrackedSubmission> changes = new ArrayList<>();
@@ -91,10 +98,24 @@ final class SubmissionRegistry {
     TrackedSubmission first = submission.hasId() ? firstById.get(submission.getId()) : null;
     if (first != null) {
       for (TrackedSubmission next = first; next != null; next = next.nextWithId) {
-        next.inheritCancel(submission);
+        inheritCancel(next, submission);
       }
       recordChange(first);
     }
+  }
+
+  /** A key names one order until that expires, so an unexpired cancel spares no submission. */
+  synchronized void applyUnexpiredCancels(Horizon horizon) {
+    for (EntryId id : undecidedIds) {
+      List<TrackedSubmission> submissions =
+          Stream.iterate(firstById.get(id), Objects::nonNull, next -> next.nextWithId).toList();
+      if (submissions.stream()
+          .anyMatch(next -> next.isCancelRequested() && !SigningHorizon.isExpired(next, horizon))) {
+        submissions.forEach(TrackedSubmission::requestCancel);
+        recordChange(submissions.getFirst());
+      }
+    }
+    undecidedIds.clear();
   }
 
   /** Gives an admin entry the lowest number from {@code sequence} on that is not open. */
@@ -121,7 +142,7 @@ final class SubmissionRegistry {
       return;
     }
     for (TrackedSubmission next = last; next != null; next = next.nextWithId) {
-      submission.inheritCancel(next);
+      inheritCancel(submission, next);
       last = next;
     }
     last.nextWithId = submission;
@@ -177,6 +198,12 @@ final class SubmissionRegistry {
   synchronized List<TrackedSubmission> close(String cause) {
     closeCause = cause;
     return listSubmissions();
+  }
+
+  private void inheritCancel(TrackedSubmission submission, TrackedSubmission other) {
+    if (!submission.tryInheritCancel(other)) {
+      undecidedIds.add(submission.getId());
+    }
   }
 
   private static boolean isIndexed(TrackedSubmission submission) {

@@ -24,6 +24,7 @@ import org.zinnia.client.read.PaymentFinder;
 import org.zinnia.client.submit.TrackedSubmission.State;
 import org.zinnia.protocol.chain.BlockProof;
 import org.zinnia.protocol.codec.InvalidDataException;
+import org.zinnia.protocol.entry.Horizon;
 import org.zinnia.protocol.entry.Ids;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -179,6 +180,10 @@ public final class SubmissionTracker {
     }
     long nowMillis = caller.getLoop().getNowMillis();
     caller.getLoop().scheduleAt(nowMillis + TICK_MILLIS, this::runTasks);
+    Horizon horizon = outbox.horizon.findHorizon(runtime.getHistory());
+    if (horizon != null) {
+      registry.applyUnexpiredCancels(horizon);
+    }
     // The ledger skips a late transfer, so only a cancel gives it a receipt. No replica's claim
     // causes that, or a faulty one could cancel transfers early.
     deadlines.pollLateSubmissions(runtime.getClock().millis()).forEach(registry::requestCancel);

@@ -262,14 +262,18 @@ final class TrackedSubmission implements Submission {
     isCancelRequested = true;
   }
 
-  /** Applies a cancel of {@code other}, which has its id, unless this can be a later order. */
-  void inheritCancel(TrackedSubmission other) {
+  /**
+   * Applies a cancel of {@code other}, which has its id. Returns false instead if this can be a
+   * later order.
+   */
+  boolean tryInheritCancel(TrackedSubmission other) {
     boolean isLaterOrder =
         createdMillis > other.createdMillis
             && KeyReuse.canBeDistinctOrders(createdMillis, other.createdMillis);
     if (other.isCancelRequested && !isLaterOrder) {
       requestCancel();
     }
+    return isCancelRequested || !other.isCancelRequested;
   }
 
   /** Returns what must be signed for it now. */

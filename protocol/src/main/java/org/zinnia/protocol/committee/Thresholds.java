@@ -8,6 +8,13 @@ public final class Thresholds {
     return (size - 1) / 3;
   }
 
+  /**
+   * Returns how many replicas confirm a claim that has no proof: several, of which one is honest.
+   */
+  public static int getConfirmationCount(int size) {
+    return Math.max(1, getFaultBound(size)) + 1;
+  }
+
   /** Not 2f + 1, which is too small unless {@code size} is 3f + 1. */
   public static int getQuorum(int size) {
     return size - getFaultBound(size);
