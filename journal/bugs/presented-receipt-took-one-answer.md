@@ -11,3 +11,7 @@
 **Test.** `PresentedReceiptTest.takesNoSingleReplicasWordForAReversal`.
 
 **Cost.** A host that reaches too few replicas gets no reversal proof from this call, and `receipt finalize` then exits with 3 instead of 1.
+
+## A later order as the replay
+
+The same test found that the call gave `REPLAYED` for a lost transfer whose key was used again after the retention, with no faulty replica. Only the feed removed such a receipt from a replica's answer. Both now use `KeyReuse.omitLaterOrder`. The test is `takesNoLaterOrderForTheReplayOfAnEntryThatWasNeverPaid`.

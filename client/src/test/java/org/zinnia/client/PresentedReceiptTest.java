@@ -49,4 +49,19 @@ class PresentedReceiptTest {
 
     assertThat(queries.submitReceipt(displaced)).isNull();
   }
+
+  @Test
+  void takesNoLaterOrderForTheReplayOfAnEntryThatWasNeverPaid() {
+    EntryContent content = MockChain.createContent(0, MockChain.createTransfer(7));
+    Receipt displaced = cluster.chain.executeEntry(content);
+    cluster.chain.recoverFromFork(0);
+    cluster.chain.executeEntry(MockChain.createContent(1, MockChain.createTransfer(1)));
+    cluster.chain.moveHorizon(
+        Instant.ofEpochMilli(displaced.blockProof().header().timestampMillis()).plusSeconds(3_600));
+    cluster.chain.appendBlock(content, Outcome.APPLIED);
+
+    var status = new QueryClient(cluster.runtime, null).submitReceipt(displaced);
+
+    assertThat(status.reversal().current()).isNull();
+  }
 }

@@ -13,7 +13,7 @@ import org.zinnia.client.EventId;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.client.grpc.Wire;
 import org.zinnia.client.grpc.WireCodec;
-import org.zinnia.protocol.chain.BlockHeader;
+import org.zinnia.client.read.KeyReuse;
 import org.zinnia.protocol.codec.InvalidDataException;
 import org.zinnia.protocol.committee.Thresholds;
 import org.zinnia.protocol.epoch.EpochHistory;
@@ -211,13 +211,12 @@ public final class ReversalConfirmation {
   }
 
   private void recordClaim(Query query, int bank, @Nullable Receipt claimed) {
-    Receipt current = claimed == null || isOfLaterOrder(query.reversal, claimed) ? null : claimed;
-    ReversalProof reversal = replaceCurrent(query.reversal, current);
+    ReversalProof reversal = KeyReuse.omitLaterOrder(replaceCurrent(query.reversal, claimed));
     if (reversal.isDispositionProven(history)) {
       query.confirmed = reversal;
       return;
     }
-    Optional<EventId> claim = Optional.ofNullable(current).map(EventId::of);
+    Optional<EventId> claim = Optional.ofNullable(reversal.current()).map(EventId::of);
     query.claimsByBank.put(bank, claim);
     List<Integer> agreeingBanks =
         banks.stream().filter(other -> claim.equals(query.claimsByBank.get(other))).toList();
@@ -225,15 +224,6 @@ public final class ReversalConfirmation {
       query.confirmed = reversal;
       preferredBanks = agreeingBanks;
     }
-  }
-
-  /** A replica's feed omits such a receipt, and its answer to SubmitReceipt does not. */
-  private static boolean isOfLaterOrder(ReversalProof reversal, Receipt current) {
-    BlockHeader displaced = reversal.displacedReceipt().blockProof().header();
-    BlockHeader header = current.blockProof().header();
-    return !current.content().id().isSequence()
-        && header.epoch() > displaced.epoch()
-        && header.isAfterExpiry(displaced.timestampMillis());
   }
 
   private static ReversalProof replaceCurrent(ReversalProof reversal, @Nullable Receipt current) {

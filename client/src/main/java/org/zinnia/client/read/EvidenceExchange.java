@@ -164,7 +164,7 @@ public final class EvidenceExchange {
           Arrays.equals(proof.displacedReceipt().encode(), receipt.encode()),
           "the reversal proof is of another receipt");
       proof.verify(runtime.getHistory());
-      return new ReceiptStatus(null, proof);
+      return new ReceiptStatus(null, KeyReuse.omitLaterOrder(proof));
     }
     return null;
   }

@@ -3,6 +3,7 @@ package org.zinnia.client.read;
 import java.time.Duration;
 import org.zinnia.protocol.chain.BlockHeader;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.protocol.receipt.ReversalProof;
 
 /**
  * An id or a reference is unique only within the retention, and its receipts stay valid forever.
@@ -43,6 +44,23 @@ public final class KeyReuse {
       return Use.POSSIBLY_LATER;
     }
     return canBeForgotten(receipt, createdMillis) ? Use.POSSIBLY_EARLIER : Use.SAME_ORDER;
+  }
+
+  /**
+   * Removes a current receipt from after the displaced order's expiry. A replica's feed omits such
+   * a receipt, and its answer to SubmitReceipt does not.
+   */
+  public static ReversalProof omitLaterOrder(ReversalProof reversal) {
+    Receipt current = reversal.current();
+    if (current == null || current.content().id().isSequence()) {
+      return reversal;
+    }
+    BlockHeader displaced = reversal.displacedReceipt().blockProof().header();
+    BlockHeader header = current.blockProof().header();
+    return header.epoch() > displaced.epoch() && header.isAfterExpiry(displaced.timestampMillis())
+        ? new ReversalProof(
+            reversal.displacedReceipt(), reversal.displacement(), reversal.proofs(), null)
+        : reversal;
   }
 
   public static boolean canBeExpired(long createdMillis, long nowMillis) {
