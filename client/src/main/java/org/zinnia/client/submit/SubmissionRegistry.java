@@ -7,11 +7,9 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.client.UnavailableException;
 import org.zinnia.protocol.entry.EntryId;
@@ -107,8 +105,10 @@ final class SubmissionRegistry {
   /** A key names one order until that expires, so an unexpired cancel spares no submission. */
   synchronized void applyUnexpiredCancels(Horizon horizon) {
     for (EntryId id : undecidedIds) {
-      List<TrackedSubmission> submissions =
-          Stream.iterate(firstById.get(id), Objects::nonNull, next -> next.nextWithId).toList();
+      List<TrackedSubmission> submissions = new ArrayList<>();
+      for (TrackedSubmission next = firstById.get(id); next != null; next = next.nextWithId) {
+        submissions.add(next);
+      }
       if (submissions.stream()
           .anyMatch(next -> next.isCancelRequested() && !SigningHorizon.isExpired(next, horizon))) {
         submissions.forEach(TrackedSubmission::requestCancel);
