@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.client.feed.FeedTracker;
 import org.zinnia.client.feed.FeedVerifier;
 import org.zinnia.client.grpc.Wire;
@@ -56,6 +58,37 @@ class FeedTrackerTest {
     tracker.recordBatch(transfers, 0, /* isTrusted= */ true, winner.getHistory());
 
     assertThat(openTracker(tracker.createCursor()).isRepeating(reversals)).isTrue();
+  }
+
+  /** Replica 0 supplies the reversal and is then proven faulty. Replica 2 serves the audit. */
+  @ParameterizedTest
+  @CsvSource({"false, EQUAL", "true, REWOUND"})
+  void rewindsOnlyIfAReplicaThatIsProvenFaultyOmittedACurrentReceipt(
+      boolean omitsCurrentReceipt, FeedTracker.AuditResult expectedResult) {
+    MockChain loser = winner.copyBranch();
+    appendTransfer(loser, 1, 2);
+    Receipt displaced = appendTransfer(loser, 0, 1);
+    Receipt current = appendTransfer(winner, 0, 1);
+    var position = createBatch(current).position();
+    var complete = new ReversalProof(displaced, null, List.of(), current);
+    var supplied =
+        omitsCurrentReceipt ? new ReversalProof(displaced, null, List.of(), null) : complete;
+    var tracker = openTracker(Wire.EventCursor.getDefaultInstance());
+    tracker.recordBatch(
+        createBatch(List.of(current), List.of(supplied), position),
+        0,
+        /* isTrusted= */ true,
+        winner.getHistory());
+    winner.recoverFromFork(1);
+    var restarted = openTracker(tracker.createCursor());
+    restarted.distrustProvenReplicas(winner.getHistory());
+    restarted.recordBatch(
+        createBatch(List.of(), List.of(), position), 2, /* isTrusted= */ true, winner.getHistory());
+
+    var result =
+        restarted.recordAuditBatch(createBatch(List.of(current), List.of(complete), position), 2);
+
+    assertThat(result).isEqualTo(expectedResult);
   }
 
   private void recordTrustedHeartbeat(FeedTracker tracker) {
