@@ -76,6 +76,7 @@ Start with [the recovery's design](recovery-design.md), [the leader rules](leade
 | [Format versions](format-versions.md) | A format gets a new version only where an old reader would misjudge it. | Describes 0.2.0; see [the formats](../docs/formats.md) |
 | [Slow disks](slow-disks.md) | Background writes use the time that the log leaves, and votes follow block by block. | Holds |
 | [Heap budget](heap-budget.md) | Weighted shares of what the state leaves. Balances beyond the budget go to mapped files. | Holds |
+| [A conflict without a proof, after a rejoin](lost-branch-after-rejoin.md) | Beyond the fault bound, a lost branch of a higher view stops the recovery until the banks sign fresh seats and a waiver. | Holds |
 | [Heap reserve](heap-reserve.md) | Soft references detect an exhausted heap, and the node pauses. | Holds |
 | [A memory limit for the payment index](index-memory-limit.md) | Filters fold to fit a limit that comes from the machine, and a shortage costs disk reads. | Holds |
 

@@ -17,3 +17,6 @@ The node resumes once twice the reserve fits. Otherwise it would alternate with 
 A recovery holds memory that only its progress releases, so an endless pause could be worse than an exit and a restart. If the state alone fits, the pause therefore ends after 45 s, and the node runs without a reserve for two minutes, as it did before.
 
 **What is left.** The process can still end in those two minutes, or if it allocates more than the reserve at once.
+
+**Costs that an independent test found.** At the least heap of 256 MB, a fork of 30 s at 20,000 transfers a second paused a node in both runs. One pause took 0.6 s, and 160 MB were in use afterwards. At 512 MB there was none. Trying the refill before the pause would avoid that, but the node would go on allocating without a reserve during several full collections, so the order stays.
+The smaller pool for responses refused 6 to 8 of 64 concurrent lookups of 4,096 keys, at heaps of 512 MB and 1 GB. At 1 GB, 48 passed. A payment file makes at most 32 at once, and repeats a refused one.

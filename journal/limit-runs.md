@@ -26,6 +26,10 @@ Runs on 31 machines follow [the standard network test](../docs/performance.md#th
 | A fork of ten minutes on 200 million accounts | `023fa37d` | 8 | 0.8; 2.3 | **One replica failed two** |
 | `growth-fork` with 90 s more load | `9467565a` | 8 | 0.6; 1.7 | Passed |
 | `growth-long`, with separate machines for the load | `638ed6e3` | 8 | 0.6; 1.1 | Passed |
+| `growth-fork` | `4aa48f10` | 8 | 0.3; 1.4 | Passed |
+| `growth-slow-quorum` | `4aa48f10` | 8 | 0.4; 1.5 | Passed |
+| A fork of ten minutes on 200 million accounts | `4aa48f10` | 8 | 0.4; 1.7 | Passed |
+| Twelve slow disks | `4aa48f10` | 8 | 0.4; 2.6 | Passed |
 
 ## A thousand gateway processes
 
@@ -66,14 +70,35 @@ p99 was 586 to 758 ms in each of the first 23 minutes, and up to 1,352 in the la
 
 Replica 22 fetched the winner at a third of the others' rate. It then downloaded the whole state for 120 s, instead of the blocks that it lacked. When the load ended, it still fetched the payment index and the old blocks, so it failed `history_is_identical` and `honest_replicas_recover`. It and one other replica logged that their heap was short.
 
+After [the fix](bugs/snapshot-after-rollback.md), the same run **passed every check** at `4aa48f10`. Writes resumed after 27.3 s, and the backlog was cleared after 47.4 s. Receipts were replaced after 110 s, and all feeds were current after 100 s. A replica was at most 14.7 GB resident. Its hosts were quieter, so the run does not show that a replica was late again.
+
 ## Feeds after a fork at 300,000 a second
 
 | Load after the sides meet | Writes resume | Backlog cleared | Receipts replaced | Feeds |
 |---|---|---|---|---|
 | 70 s, as in `growth-fork.json` | 13.4 s | 37.0 s | 48 s | 28 current after 43 to 72 s, and three never |
 | 160 s | 11.4 s | 25.5 s | 36 s | 30 current after 35 to 55 s, and bank 1 after 73 s |
+| 70 s, at `4aa48f10` | 11.8 s | 25.1 s | 46 s | All current after 56 s |
 
 One of the three was [a bug](bugs/feeds-never-current-after-fork.md), which the second run had fixed. Banks 0 and 1 send 85% of the load, so their feeds have the longest backlog. The second run also had quieter hosts. It shows that every feed becomes current under load, and is no pass of the scenario itself.
+
+The third run is the scenario's first pass. It had the quietest hosts, and no change since the second run had aimed at the speed of feeds. So it may fail again on busy hosts.
+
+## A slow quorum and slow disks
+
+Both ran without [the longer deadline](bugs/slow-reports-extended-a-faulty-leader.md). [The earlier runs](headroom-runs.md) had it, on other machines.
+
+| | With the longer deadline | `4aa48f10` |
+|---|---|---|
+| Slow quorum: thousands saved a second while slow; in the next 20 s | 215 and 250; 374 and 395 | 263; 364 |
+| The longest wait, s | 27.0 and 16.9 | 18.1 |
+| p99 from 20 to 40 s after the slowness, s | 7.4 and 1.4 | 2.4 |
+| Slow disks: saved a second | 193,073 | 198,948 |
+| The longest stall; the longest wait, s | 0.3; 5.5 | 1.8; 2.8 |
+| Leaders | 1 | 4 |
+
+The backlog was about 1.5 million transfers, and those 20 s drained 1.3 million. In the next 20 s the leader changed twice, with a stall of 1.1 s; the cause was not examined.
+The slow disks were the first 12 machines, which need not be the earlier run's. Their limit began and ended 6 s after the phase, so the rate covers 29 s of it.
 
 ## Ten faulty replicas
 

@@ -40,7 +40,7 @@ class StateMemoryTest {
     memory.setOverflowStore(later, () -> 0);
 
     memory.removeOverflowStore(earlier);
-    assertThat(memory.allocateIfFull(OBJECT_BYTES)).isNotNull();
+    assertThat(memory.allocateIfFull(OBJECT_BYTES).isDirect()).isFalse();
 
     memory.removeOverflowStore(later);
     assertThat(memory.allocateIfFull(OBJECT_BYTES)).isNull();
