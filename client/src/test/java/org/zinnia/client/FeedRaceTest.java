@@ -247,7 +247,11 @@ class FeedRaceTest {
     do {
       batches.add(feed.readBatch());
     } while (replicas.getTimeMillis() < endMillis);
-    assertThat(batches).flatMap(EventFeed.Batch::transfers).doesNotHaveDuplicates();
+    // Only the last block of each batch has an event.
+    assertThat(batches)
+        .flatMap(EventFeed.Batch::transfers)
+        .hasSize((int) batches.getLast().deliveredHeight() / replicas.blockCountPerBatch)
+        .doesNotHaveDuplicates();
     return batches.getLast();
   }
 
