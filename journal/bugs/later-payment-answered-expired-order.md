@@ -28,3 +28,6 @@ An independent test on real processes found that the cancel of an expired order 
 That fix caused a regression, which the same test found: a cancel that stated a time over five minutes too early waited behind the open order, so a suspended bank could not cancel it. The client now spares the later order only if its horizon has expired the cancel. The test is `ReusedKeyTest.cancelsAnOpenOrderWithAnEarlierTimeThatHasNotExpired`.
 
 **Cost.** Such a cancel waits up to 250 ms longer, and for a replica's first response.
+
+**Still open.** A third test let the client's replica withhold the horizon. The cancel then looks unexpired, and cancelled the new order in 6 of 6 cases. That result is true, and nothing pays twice. Release 0.4.0 always cancelled it, so the fix stays. `ReusedKeyTest.cancelsNoLaterOrderIfItsReplicaWithholdsTheHorizon` is an expected failure.
+Two fixes are left to try: confirm the horizon with `f + 1` replicas, or send the cancel ahead of the open order, so that the ledger decides.

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.protocol.entry.Operation;
 import org.zinnia.protocol.entry.Outcome;
 import org.zinnia.protocol.receipt.Receipt;
+import org.zinnia.testing.ExpectedFailure;
 
 class ReusedKeyTest {
   @RegisterExtension final MockCluster cluster = new MockCluster();
@@ -218,6 +219,26 @@ class ReusedKeyTest {
 
       assertThat(process.awaitFinal(later).receipt().outcome()).isEqualTo(Outcome.APPLIED);
       process.awaitFailure(cancel, OrderTooOldException.class);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the later order")
+  void cancelsNoLaterOrderIfItsReplicaWithholdsTheHorizon() {
+    forgetPaymentAtHonestReplicas();
+    cluster.replicas.getFirst().isOmitted = _ -> true;
+    try (var process = new SimulatedProcess(cluster)) {
+      for (int minute = 0; minute < 6; minute++) {
+        process.runFor(60_000);
+      }
+      GatewayClient client = process.openClient();
+
+      Submission later = client.submit("payroll", createTransfer(7), process.getNow());
+      client.cancel("payroll", Instant.EPOCH);
+
+      assertThat(process.awaitFinal(later).receipt().outcome())
+          .as("the later order")
+          .isEqualTo(Outcome.APPLIED);
     }
   }
 
