@@ -15,4 +15,4 @@
 ## A later order as the replay
 
 The same test found that the call gave `REPLAYED` for a lost transfer whose key was used again after the retention, with no faulty replica. Only the feed removed such a receipt from a replica's answer. Both now use `KeyReuse.omitLaterOrder`. The test is `takesNoLaterOrderForTheReplayOfAnEntryThatWasNeverPaid`.
-It showed once on real processes. Three reruns after the fix [stalled in their set-up](../lost-branch-after-rejoin.md), so only that test shows the fix.
+It showed once on real processes. After the fix, three reruns [stalled in their set-up](../lost-branch-after-rejoin.md), and one by another test passed.
